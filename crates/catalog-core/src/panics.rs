@@ -44,6 +44,7 @@ impl Panics {
         if !self.config.catches_panics {
             return work(txn).map(Some);
         }
+        txn.close_pages();
         let in_flight = Default::default();
         let mut inner = Txn::new(txn.now, &*txn, &in_flight);
         let Ok(done) = catch_unwind(AssertUnwindSafe(|| work(&mut inner))) else {

@@ -19,7 +19,7 @@ use crate::stored::Stored;
 
 /// Four for each job of every request that can be under way, and as many again.
 const KEPT_RECORDS: NonZeroUsize = NonZeroUsize::new(32_768).unwrap();
-const LARGEST_KEPT_BYTES: usize = 4 << 10;
+const LARGEST_KEPT_BYTES: usize = 8 << 10;
 /// Keys share this many notes of their last write. Sharing one only costs a needless read.
 const WRITE_NOTES: usize = 1 << 20;
 

@@ -29,6 +29,7 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rayon::prelude::*;
+use rebundle_catalog_core::thresholds;
 
 pub use coverage::{Coverage, Path};
 pub use nodes::inspector::InspectionEvent;
@@ -56,15 +57,19 @@ pub struct Outcome {
 }
 
 pub fn simulate(scenario: &Scenario) -> Outcome {
-    play(World::new(scenario, false))
+    play(scenario, false)
 }
 
 /// The same as [`simulate`], with a line for each event.
 pub fn replay(scenario: &Scenario) -> Outcome {
-    play(World::new(scenario, true))
+    play(scenario, true)
 }
 
-fn play(mut world: World) -> Outcome {
+fn play(scenario: &Scenario, is_traced: bool) -> Outcome {
+    // Most tables here have a few bundles, which only tiny pages divide.
+    let pages = [2, 3, 4, 5, 8, 16, thresholds::USUAL_PAGE_SIZE];
+    thresholds::set_page_size(pages[(scenario.seed % pages.len() as u64) as usize]);
+    let mut world = World::new(scenario, is_traced);
     let verdict = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");

@@ -8,6 +8,7 @@ pub mod trials;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use itertools::chain;
 use rebundle_model::catalog_link::{Commit, JobAnswer};
 use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::TableVersion;
@@ -21,6 +22,7 @@ use crate::guards::chains::Orphans;
 use crate::guards::erasure::Swaps;
 use crate::guards::staged::{Checked, ToCheck, Verdict};
 use crate::lineage::history::History;
+use crate::state::paged::pages_of;
 use crate::state::records::{
     Content, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, TableKind, files_of,
 };
@@ -59,15 +61,20 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         let jobs = || commits.iter().map(|commit| &commit.job).chain(asks);
         let runs = load::runs(txn, jobs().map(|job| &job.run))?;
         let tables = txn.find_many(runs.values().map(|(run, _)| keys::table(run.opened.table)))?;
-        let tables = tables.into_iter().flatten().map(|table| (table.id, table)).collect();
+        let tables: BTreeMap<_, _> =
+            tables.into_iter().flatten().map(|table| (table.id, table)).collect();
         let bundles = commits.iter().filter_map(|Commit { job, .. }| {
             Some((runs.get(&job.run)?.0.opened.table, job.bundle))
         });
-        let partitions = bundles.clone().map(|(table, it)| keys::partition(table, it).into());
-        let outcomes = jobs().map(|job| String::from(keys::jobs(&job.run, job.bundle)));
-        txn.preload(
-            outcomes.chain(partitions).chain(summaries::keys_above(bundles).map(Into::into)),
-        )?;
+        let partitions = bundles.clone().map(|(table, it)| keys::partition(table, it));
+        let partitions = Vec::from_iter(partitions);
+        let outcomes = Vec::from_iter(jobs().map(|job| keys::jobs(&job.run, job.bundle)));
+        let next = |it: &Table| keys::step(it.id, TableVersion(it.version.0 + 1));
+        let steps = Vec::from_iter(tables.values().filter(|_| !commits.is_empty()).map(next));
+        let pages = chain!(pages_of(&outcomes), pages_of(&partitions), pages_of(&steps));
+        txn.preload(pages.chain(summaries::keys_above(bundles).map(Into::into)))?;
+        txn.open(outcomes)?;
+        txn.open(partitions)?;
         let (histories, updates, makers, setbacks, erasure, swapped) = Default::default();
         let mut loaded = Self {
             txn,
@@ -137,7 +144,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         });
         let held = self.txn.find_many(partitions)?.into_iter().flatten();
         let origins = held.filter_map(|held| Some(held.content?.staged_by));
-        self.txn.preload(origins.map(|job| keys::jobs(&job.run, job.bundle)))
+        self.txn.open(origins.map(|job| keys::jobs(&job.run, job.bundle)))
     }
 
     /// The files that this commit would swap in, if only they stand between it and a swap.
@@ -275,13 +282,12 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             remake::note_swap(self.txn, table.id, job, &terms.remade)?;
         }
         // The replaced content's reference moves from the partition to this step.
-        self.txn.advance(table, StepKind::Swap { bundle: job.bundle, replaced });
+        self.txn.advance(table, StepKind::Swap { bundle: job.bundle, replaced })?;
         progress.first_swap.get_or_insert(table.version);
         content.iter().try_for_each(|content| self.makers.admit(self.txn, table, content))?;
         let held = Held { job: job.clone(), seq, version: table.version, content };
-        self.txn.put(keys::partition(table.id, job.bundle), &held);
         self.swapped.entry(table.id).or_default().insert(job.bundle, Extent::of(&held));
-        Ok(())
+        self.txn.set(keys::partition(table.id, job.bundle), held)
     }
 
     /// `content` is what the job has just put in its bundle.
@@ -307,7 +313,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                 let mut origin = self.txn.require(&key)?;
                 assert!(origin.references > 0, "{job} restores collected files of {staged_by}");
                 origin.references += 1;
-                self.txn.put(key, &origin);
+                self.txn.set(key, origin)?;
                 restored = files;
             }
             None => {}
@@ -321,7 +327,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             same_since_remake,
             remade,
         });
-        self.txn.put(key, &jobs);
+        self.txn.set(key, jobs)?;
 
         if !outcome.allows_successor() && !matches!(outcome, Outcome::Conflicted { .. }) {
             let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");

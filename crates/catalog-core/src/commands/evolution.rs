@@ -132,12 +132,15 @@ impl Makers {
 
     /// Whether the same bytes are other numbers in these two.
     pub fn differ_in_type(&self, records: &dyn Records, both: [&Content; 2]) -> Result<bool> {
+        if both[0].files.is_empty() {
+            return Ok(false);
+        }
         let [a, b] = both.map(|it| self.columns(records, it).map(|columns| numbers(&columns)));
         let (a, b) = (a?, b?);
         let number = |kind: &Option<ColumnKind>| kind.filter(|it| it.is_number());
         let differ =
             a.iter().any(|(id, kind)| b.get(id).is_some_and(|it| number(it) != number(kind)));
-        Ok(differ && both[0].rows() > 0)
+        Ok(differ)
     }
 
     /// Makes the table fit for `content`, whose swap has just raised its version.
@@ -183,7 +186,7 @@ pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> 
     let mut columns = target.columns().to_vec();
     columns.retain(|it| used.contains(&it.id));
     if is_undo && columns.len() < target.columns().len() {
-        txn.advance(table, StepKind::Columns);
+        txn.advance(table, StepKind::Columns)?;
         let since = table.version;
         target_of(table).schemas.push(Schema { since, columns });
     }

@@ -3,10 +3,11 @@
 //! Expiry is a transaction like any other, and no file is deleted until it is durable. So a run
 //! that opens meanwhile either pins its version first, or is refused.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rebundle_model::TableId;
 use rebundle_model::table::TableVersion;
+use rebundle_model::{RunId, TableId};
 
 use crate::commands::{collect, repair, uploads};
 use crate::state::imports::ColumnNames;
@@ -20,6 +21,7 @@ use crate::{Answer, Rare, Result};
 
 /// Keeps one transaction short, since commits wait behind it.
 const RECORDS_AT_ONCE: usize = 1000;
+const STEPS_AT_ONCE: usize = 8000;
 const PAGES_AT_ONCE: usize = 32;
 
 pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer> {
@@ -38,8 +40,11 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
 
     // One version of a source can hold a record for each of its files.
     let at_once =
-        if matches!(table.kind, TableKind::Imported(_)) { 1 } else { lowered(RECORDS_AT_ONCE) };
-    let mut steps = txn.first(keys::steps_after(id, table.oldest), at_once + 1)?;
+        if matches!(table.kind, TableKind::Imported(_)) { 1 } else { lowered(STEPS_AT_ONCE) };
+    let last = TableVersion(table.version.0.min(table.oldest.0 + at_once as u64));
+    let mut steps = keys::steps(id, table.oldest, last).first(txn, at_once, RECORDS_AT_ONCE)?;
+    let at_once = steps.len();
+    steps.extend(txn.find(&keys::step(id, TableVersion(table.oldest.0 + at_once as u64 + 1)))?);
     steps.truncate(steps.iter().take_while(|step| step.at + retention <= txn.now).count());
     if let Some(pinned) = uses.iter().filter_map(|using| using.pins).min()
         && steps.last().is_some_and(|step| step.version > pinned)
@@ -54,10 +59,12 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
     };
 
     let staged = steps.iter().filter_map(replaced).map(|content| &content.staged_by);
-    txn.preload(staged.map(|job| keys::jobs(&job.run, job.bundle)))?;
+    txn.open(staged.map(|job| keys::jobs(&job.run, job.bundle)))?;
+    let mut unheld = BTreeSet::new();
     for step in &steps {
-        forget(txn, &table, step)?;
+        forget(txn, &table, step, &mut unheld)?;
     }
+    unheld.into_iter().for_each(|run| collect::schedule(txn, Area::Run(id, run)));
     // A scan waits for the store, so one serves all batches. Nothing reads those before `oldest`.
     if !more {
         txn.delete_first(keys::finished_runs(id, TableVersion(0)..oldest), usize::MAX)?;
@@ -75,9 +82,9 @@ fn replaced(step: &Step) -> Option<&Content> {
     }
 }
 
-/// Makes the version before `step` unreadable.
-fn forget(txn: &mut Txn, table: &Table, step: &Step) -> Result<()> {
-    txn.delete(keys::step(table.id, step.version));
+/// Makes the version before `step` unreadable, and notes a run whose files are `unheld` by that.
+fn forget(txn: &mut Txn, table: &Table, step: &Step, unheld: &mut BTreeSet<RunId>) -> Result<()> {
+    txn.set(keys::step(table.id, step.version), None)?;
     if step.kind == StepKind::Import {
         let before = TableVersion(step.version.0 - 1);
         txn.delete(keys::imported_bundles(table.id, before));
@@ -93,12 +100,12 @@ fn forget(txn: &mut Txn, table: &Table, step: &Step) -> Result<()> {
         let key = keys::jobs(&staged_by.run, staged_by.bundle);
         let mut jobs = txn.require(&key)?;
         jobs.references = jobs.references.checked_sub(1).expect("a step holds a reference");
-        txn.put(key, &jobs);
-        if jobs.references == 0 {
-            collect::schedule(txn, Area::Run(table.id, staged_by.run.clone()));
-            jobs.replacement
-                .iter()
-                .try_for_each(|it| repair::release_files(txn, table, &it.job))?;
+        let is_unheld = jobs.references == 0;
+        let replacement = jobs.replacement.as_ref().map(|it| it.job.clone());
+        txn.set(key, jobs)?;
+        if is_unheld {
+            unheld.insert(staged_by.run.clone());
+            replacement.iter().try_for_each(|job| repair::release_files(txn, table, job))?;
         }
     }
     Ok(())

@@ -23,7 +23,7 @@ pub fn committed(
     fresh_key: Option<DigestKey>,
 ) -> Result<CommittedPage> {
     let sources = unchanged_sources(txn, run)?;
-    let onwards = keys::jobs_of(run).starting_at(Some(keys::jobs(run, from).into()));
+    let onwards = keys::jobs_in(run, from..BundleId(u64::MAX));
     let page = txn.first(onwards, BUNDLES_PER_PAGE)?;
     let next = page.get(BUNDLES_PER_PAGE - 1).map(|last| BundleId(last.bundle.0 + 1));
     let rows = |Jobs { bundle, mut generations, .. }| {

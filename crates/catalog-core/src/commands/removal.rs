@@ -102,10 +102,10 @@ fn take(txn: &mut Txn, table: &mut Table, bundles: &BundleSet) -> Result<Vec<Hel
     for replaced in held.iter().cloned() {
         let bundle = replaced.job.bundle;
         table.totals.swap(replaced.content.as_ref(), None);
-        txn.advance(table, StepKind::Swap { bundle, replaced: Some(replaced.clone()) });
+        txn.advance(table, StepKind::Swap { bundle, replaced: Some(replaced.clone()) })?;
         let absent = Held { version: table.version, content: None, ..replaced };
-        txn.put(keys::partition(table.id, bundle), &absent);
         swapped.insert(bundle, Extent::of(&absent));
+        txn.set(keys::partition(table.id, bundle), absent)?;
     }
     summaries::update(txn, table.id, &swapped)?;
     Ok(held)

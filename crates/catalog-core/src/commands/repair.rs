@@ -187,24 +187,21 @@ pub(crate) fn swap(
         let (content, totals) = (new.apply_to(old.clone()), &mut table.totals);
         totals.files = totals.files - old.files.len() as u64 + content.files.len() as u64;
         totals.bytes = totals.bytes - old.bytes() + content.bytes();
-        txn.put(
-            keys::partition(table.id, bundle),
-            &Held { content: Some(content), ..held.clone() },
-        );
+        let repaired = Held { content: Some(content), ..held.clone() };
+        txn.set(keys::partition(table.id, bundle), repaired)?;
     }
     let key = keys::jobs(&staged_by.run, bundle);
     let mut origin = txn.require(&key)?;
     let files_of = origin.replacement.replace(new).map_or(staged_by, |earlier| earlier.job);
-    txn.put(key, &origin);
-    txn.advance(table, StepKind::Repair { files_of, replaced });
-    Ok(())
+    txn.set(key, origin)?;
+    txn.advance(table, StepKind::Repair { files_of, replaced })
 }
 
 /// No version lists the files that `job` staged any more, and no undo would put them back.
 pub(crate) fn release_files(txn: &mut Txn, table: &Table, job: &JobId) -> Result<()> {
     let key = keys::jobs(&job.run, job.bundle);
     let jobs = Jobs { is_released: true, ..txn.require(&key)? };
-    txn.put(key, &jobs);
+    txn.set(key, jobs)?;
     collect::schedule(txn, Area::Run(table.id, job.run.clone()));
     Ok(())
 }
@@ -212,11 +209,11 @@ pub(crate) fn release_files(txn: &mut Txn, table: &Table, job: &JobId) -> Result
 /// Records what the files that these jobs staged were found to hold. That is true for good, so it
 /// may come however late.
 pub(crate) fn add_digests(txn: &mut Txn, digests: Vec<(JobId, RowDigest)>) -> Result<()> {
-    txn.preload(digests.iter().map(|(job, _)| keys::jobs(&job.run, job.bundle)))?;
+    txn.open(digests.iter().map(|(job, _)| keys::jobs(&job.run, job.bundle)))?;
     for (job, digest) in digests {
         let key = keys::jobs(&job.run, job.bundle);
         let jobs = Jobs { read_digest: Some(digest), ..txn.require(&key)? };
-        txn.put(key, &jobs);
+        txn.set(key, jobs)?;
     }
     Ok(())
 }

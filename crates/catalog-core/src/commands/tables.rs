@@ -156,7 +156,7 @@ pub fn import(
                 txn.put(keys::former_end(old.id), &end);
             }
             let mut table = Table { kind, block_column, totals, ..old };
-            txn.advance(&mut table, StepKind::Import);
+            txn.advance(&mut table, StepKind::Import)?;
             table
         }
         None => {

@@ -10,8 +10,8 @@ use rebundle_model::job::Manifest;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, RunId};
 
+use crate::guards::erasure::Swaps;
 use crate::guards::overwrites::BUNDLES_PER_SCAN;
-use crate::lineage::coverage;
 use crate::state::long_reads::long_read;
 use crate::state::records::{Content, Job};
 use crate::state::sabotage::Sabotage;
@@ -69,6 +69,7 @@ pub fn page(txn: &Txn, id: &RunId, from: BundleId) -> Result<DigestPage> {
 /// not there.
 pub fn content(
     txn: &Txn,
+    swaps: &Swaps,
     sabotaged: Sabotaged,
     job: &JobId,
     manifest: &Manifest,
@@ -79,7 +80,7 @@ pub fn content(
         now.filter(|now| now.digest().zip(digest).is_some_and(|(its, own)| its.is_identical(own)));
     // With more blocks behind them, the same rows say more, and a table made from them is stale.
     let since = match same {
-        Some(same) if coverage::same_blocks(txn, [same.made_by(), job])? => Some(same),
+        Some(same) if swaps.have_same_blocks(txn, [same.made_by(), job])? => Some(same),
         _ => None,
     };
     let staged = Content {

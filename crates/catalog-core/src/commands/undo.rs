@@ -235,11 +235,9 @@ pub(crate) fn preload<'h>(
         let standing = history.standing_in(bundle).take(RUNS_READ_AHEAD);
         standing.map(move |(writer, _)| keys::jobs(&writer.run, bundle))
     });
-    let due = due.collect_vec();
-    txn.preload(due.iter().cloned())?;
     let due = txn.find_many(due)?.into_iter().flatten();
     let origins = due.filter_map(|mut jobs| jobs.generations.pop()?.kept_from);
-    txn.preload(origins.map(|job| keys::jobs(&job.run, job.bundle)))
+    txn.open(origins.map(|job| keys::jobs(&job.run, job.bundle)))
 }
 
 pub(crate) fn plan_rollback(records: &dyn Records, id: &RunId, name: &TableName) -> Result<Plan> {

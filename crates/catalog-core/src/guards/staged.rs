@@ -213,6 +213,7 @@ pub fn flaw(table: TableId, job: &JobId, manifest: &Manifest) -> Option<String> 
             digest.rows
         ));
     }
+    files.first()?;
     let [prefix, old_prefix] = [layout::job, layout::unsharded_job].map(|it| it(table, job) + "/");
     let bundle = job.bundle.blocks();
     let is_plain = |path: &str| path.split('/').all(|part| !matches!(part, "" | "." | ".."));

@@ -6,7 +6,7 @@
 
 use rebundle_model::ends::Ends;
 use rebundle_model::table::{Listing, TableVersion};
-use rebundle_model::{BlockSet, BundleSet, Coverage, JobId, TableId};
+use rebundle_model::{BlockSet, BundleSet, Coverage, TableId};
 
 use crate::state::censuses::{Stamps, Trust};
 use crate::state::provenance::Holes;
@@ -98,14 +98,6 @@ pub(crate) fn of_run(
         holes.unsure = holes.unsure.union(&source.unsure().intersection(&blocks));
     }
     Ok(holes)
-}
-
-/// Whether two jobs of one bundle had the same blocks of it as input.
-pub(crate) fn same_blocks(records: &dyn Records, jobs: [&JobId; 2]) -> Result<bool> {
-    let [a, b] = jobs.map(|job| {
-        Holes::of_run(records, &job.run).map(|it| it.within(&job.bundle.blocks().into()))
-    });
-    Ok(a? == b?)
 }
 
 pub(crate) fn import_listing(

@@ -25,6 +25,7 @@ use crate::state::imports::{ColumnNames, Replacers};
 use crate::state::ingredients::Ingredients;
 use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::MarksRecord;
+use crate::state::paged::{Slot, Slots};
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{
     Area, FaultsRecord, FinishedRun, Held, Inherited, Jobs, LoggedEdit, Offer, Progress, Refusal,
@@ -196,12 +197,12 @@ pub fn contents(table: TableId) -> Keys<()> {
     under(&format!("in/{table}"))
 }
 
-pub fn partition(table: TableId, bundle: BundleId) -> Key<Held> {
-    key(format!("in/{table}/partition/{:020}", bundle.0))
+pub fn partition(table: TableId, bundle: BundleId) -> Slot<Held> {
+    Slot { owner: table, place: bundle.0 }
 }
 
-pub fn partitions(table: TableId, bundles: Range<BundleId>) -> Keys<Held> {
-    between(partition(table, bundles.start), partition(table, bundles.end))
+pub fn partitions(table: TableId, bundles: Range<BundleId>) -> Slots<Held> {
+    Slots { owner: table, places: bundles.start.0..bundles.end.0 }
 }
 
 /// Every bundle that a repair has been opened on.
@@ -214,12 +215,12 @@ pub fn summary(table: TableId, level: usize, place: u64) -> Key<RangeSummary> {
 }
 
 /// The change that made `version`.
-pub fn step(table: TableId, version: TableVersion) -> Key<Step> {
-    key(format!("in/{table}/step/{:020}", version.0))
+pub fn step(table: TableId, version: TableVersion) -> Slot<Step> {
+    Slot { owner: table, place: version.0 }
 }
 
-pub fn steps_after(table: TableId, version: TableVersion) -> Keys<Step> {
-    between(step(table, TableVersion(version.0 + 1)), step(table, TableVersion(u64::MAX)))
+pub fn steps(table: TableId, after: TableVersion, last: TableVersion) -> Slots<Step> {
+    Slots { owner: table, places: after.0 + 1..last.0 + 1 }
 }
 
 pub fn finished_run(table: TableId, version: TableVersion, run: &RunId) -> Key<FinishedRun> {
@@ -489,12 +490,16 @@ pub fn refusal(run: &RunId, submit: RequestId) -> Key<Refusal> {
     key(format!("refusal/{run}/{}-{}", submit.epoch, submit.serial))
 }
 
-pub fn jobs(run: &RunId, bundle: BundleId) -> Key<Jobs> {
-    key(format!("jobs/{run}/{:020}", bundle.0))
+pub fn jobs(run: &RunId, bundle: BundleId) -> Slot<Jobs> {
+    Slot { owner: run.clone(), place: bundle.0 }
 }
 
-pub fn jobs_of(run: &RunId) -> Keys<Jobs> {
-    under(&format!("jobs/{run}"))
+pub fn jobs_in(run: &RunId, bundles: Range<BundleId>) -> Slots<Jobs> {
+    Slots { owner: run.clone(), places: bundles.start.0..bundles.end.0 }
+}
+
+pub fn jobs_of(run: &RunId) -> Slots<Jobs> {
+    Slots { owner: run.clone(), places: 0..u64::MAX }
 }
 
 pub fn last_upload() -> Key<u64> {

@@ -15,6 +15,7 @@ use std::time::Duration;
 use rebundle_model::state::Record;
 use rebundle_model::{Problem, Tick};
 
+use crate::state::paged::OpenPages;
 use crate::state::txn::Txn;
 use crate::{Records, Result};
 
@@ -126,6 +127,7 @@ impl LongReads {
     ) -> Result<Result<T>> {
         // The call before may have panicked.
         self.0.borrow_mut().is_awaited = false;
+        txn.close_pages();
         let (view, in_flight) = (View { records: txn, long_reads: Some(self) }, Default::default());
         let mut inner = Txn::new(txn.now, &view, &in_flight);
         let answer = call(&mut inner);
@@ -170,5 +172,9 @@ impl Records for View<'_> {
 
     fn long_reads(&self) -> Option<&LongReads> {
         self.long_reads
+    }
+
+    fn open_pages(&self) -> Option<&OpenPages> {
+        self.records.open_pages()
     }
 }

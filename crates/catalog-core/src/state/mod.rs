@@ -12,6 +12,7 @@ pub mod load;
 pub mod long_reads;
 pub mod marks;
 pub mod notes;
+pub mod paged;
 pub mod provenance;
 pub mod records;
 pub mod remakes;

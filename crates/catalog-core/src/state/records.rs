@@ -26,6 +26,7 @@ use crate::state::imports::{ColumnNames, Replacers};
 use crate::state::ingredients::Ingredients;
 use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::MarksRecord;
+use crate::state::paged::PageCells;
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::remakes::{LastRemakes, Remake};
 use crate::state::retractions::Retractions;
@@ -69,6 +70,7 @@ stored_records![
     MarksRecord,
     Offer,
     Page,
+    PageCells,
     PageRef,
     PageUse,
     PendingCensus,

@@ -1,6 +1,7 @@
 //! How the catalog reads its records.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::ops::Range;
 
 use rebundle_model::Problem;
@@ -10,6 +11,7 @@ use serde::de::DeserializeOwned;
 use crate::Result;
 use crate::state::keys::{Key, Keys};
 use crate::state::long_reads::LongReads;
+use crate::state::paged::OpenPages;
 use crate::state::records::Stored;
 
 /// The durable records. A failed read is an `Unavailable` problem, and changes nothing.
@@ -29,6 +31,11 @@ pub trait Records {
     fn long_reads(&self) -> Option<&LongReads> {
         None
     }
+
+    /// Only a transaction has them. They may be newer than what the methods above give.
+    fn open_pages(&self) -> Option<&OpenPages> {
+        None
+    }
 }
 
 impl Records for BTreeMap<String, Vec<u8>> {
@@ -41,34 +48,68 @@ impl Records for BTreeMap<String, Vec<u8>> {
     }
 }
 
+/// Names one record.
+pub(crate) trait Address: Clone {
+    type Record;
+
+    fn read<R: Records + ?Sized>(records: &R, all: &[Self]) -> Result<Vec<Option<Self::Record>>>;
+
+    fn read_one<R: Records + ?Sized>(&self, records: &R) -> Result<Option<Self::Record>> {
+        Ok(Self::read(records, std::slice::from_ref(self))?.pop().flatten())
+    }
+}
+
+/// Names a range of records.
+pub(crate) trait Addresses {
+    type Record;
+
+    fn read<R: Records + ?Sized>(self, records: &R, limit: usize) -> Result<Vec<Self::Record>>;
+}
+
+impl<T: Stored> Address for Key<T> {
+    type Record = T;
+
+    fn read<R: Records + ?Sized>(records: &R, keys: &[Self]) -> Result<Vec<Option<T>>> {
+        let keys: Vec<String> = keys.iter().cloned().map(String::from).collect();
+        let values = records.get_many(&keys)?;
+        let decode =
+            |(key, value): (&String, Option<Vec<u8>>)| value.map(|it| records.decode(key, &it));
+        keys.iter().zip(values).map(decode).map(Option::transpose).collect()
+    }
+}
+
+impl<T: Stored> Addresses for Keys<T> {
+    type Record = T;
+
+    fn read<R: Records + ?Sized>(self, records: &R, limit: usize) -> Result<Vec<T>> {
+        let found = records.scan(self.into(), limit)?;
+        found.iter().map(|(key, value)| records.decode(key, value)).collect()
+    }
+}
+
 /// Reads with each key's own type.
 pub(crate) trait Typed: Records {
-    fn find<T: Stored>(&self, key: &Key<T>) -> Result<Option<T>> {
-        Ok(self.find_many([key.clone()])?.pop().flatten())
+    fn find<A: Address>(&self, key: &A) -> Result<Option<A::Record>> {
+        key.read_one(self)
     }
 
-    fn find_many<T: Stored>(
+    fn find_many<A: Address>(
         &self,
-        keys: impl IntoIterator<Item = Key<T>>,
-    ) -> Result<Vec<Option<T>>> {
-        let keys: Vec<String> = keys.into_iter().map(String::from).collect();
-        let values = self.get_many(&keys)?;
-        let decode =
-            |(key, value): (&String, Option<Vec<u8>>)| value.map(|it| self.decode(key, &it));
-        keys.iter().zip(values).map(decode).map(Option::transpose).collect()
+        keys: impl IntoIterator<Item = A>,
+    ) -> Result<Vec<Option<A::Record>>> {
+        A::read(self, &Vec::from_iter(keys))
     }
 
     /// A record that another one refers to.
-    fn require<T: Stored>(&self, key: &Key<T>) -> Result<T> {
+    fn require<A: Address + Display>(&self, key: &A) -> Result<A::Record> {
         Ok(self.find(key)?.unwrap_or_else(|| panic!("the catalog's state lacks {key}")))
     }
 
-    fn first<T: Stored>(&self, keys: Keys<T>, limit: usize) -> Result<Vec<T>> {
-        let records = self.scan(keys.into(), limit)?;
-        records.iter().map(|(key, value)| self.decode(key, value)).collect()
+    fn first<A: Addresses>(&self, keys: A, limit: usize) -> Result<Vec<A::Record>> {
+        keys.read(self, limit)
     }
 
-    fn all<T: Stored>(&self, keys: Keys<T>) -> Result<Vec<T>> {
+    fn all<A: Addresses>(&self, keys: A) -> Result<Vec<A::Record>> {
         self.first(keys, usize::MAX)
     }
 

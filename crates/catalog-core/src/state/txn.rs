@@ -12,6 +12,7 @@ use rebundle_model::{Problem, UnixMillis};
 
 use crate::state::keys::{self, Key, Keys};
 use crate::state::long_reads::LongReads;
+use crate::state::paged::{OpenPages, Paged, Slot};
 use crate::state::records::{Step, StepKind, Stored, Table, TableKind};
 use crate::{Note, Rare, Records, Result};
 
@@ -25,6 +26,7 @@ pub struct Txn<'a> {
     in_flight: &'a VecDeque<(Ticket, Batch)>,
     preloaded: Batch,
     writes: Batch,
+    pages: OpenPages,
     notes: Vec<Note>,
 }
 
@@ -34,8 +36,10 @@ impl<'a> Txn<'a> {
         stored: &'a dyn Records,
         in_flight: &'a VecDeque<(Ticket, Batch)>,
     ) -> Self {
-        let (preloaded, writes) = (Batch::new(), Batch::new());
-        Self { now, stored, in_flight, preloaded, writes, notes: Vec::new() }
+        let is_hidden = stored.open_pages().is_some_and(OpenPages::have_changed);
+        assert!(!is_hidden, "the transaction beneath has not closed its pages");
+        let (preloaded, writes, pages, notes) = Default::default();
+        Self { now, stored, in_flight, preloaded, writes, pages, notes }
     }
 
     /// Reads many keys in one round trip, so that later reads of them cost none.
@@ -44,6 +48,24 @@ impl<'a> Txn<'a> {
         let values = self.get_many(&keys)?;
         self.preloaded.extend(keys.into_iter().zip(values));
         Ok(())
+    }
+
+    /// Likewise, in two.
+    pub fn open<T: Paged>(&mut self, slots: impl IntoIterator<Item = Slot<T>>) -> Result<()> {
+        T::shelf(&self.pages).open(self, &Vec::from_iter(slots))
+    }
+
+    /// None deletes.
+    pub fn set<T: Paged>(&mut self, slot: Slot<T>, record: impl Into<Option<T>>) -> Result<()> {
+        let own = T::shelf(&self.pages).set(self, &slot, record.into())?;
+        self.writes.extend(own.map(|it| (it.key, it.value)));
+        Ok(())
+    }
+
+    /// Turns what has been [set](Self::set) into ordinary writes, which a transaction on top can see.
+    pub fn close_pages(&mut self) {
+        let changes = std::mem::take(&mut self.pages).into_changes();
+        self.writes.extend(changes.map(|it| (it.key, it.value)));
     }
 
     pub fn put<T: Stored>(&mut self, key: Key<T>, record: &T) {
@@ -57,6 +79,7 @@ impl<'a> Txn<'a> {
 
     /// Returns the last key that it deleted, if it stopped at `limit`.
     pub fn delete_first<T>(&mut self, keys: Keys<T>, limit: usize) -> Result<Option<String>> {
+        self.close_pages();
         let records = self.scan(keys.into(), limit)?;
         let last = records.last().filter(|_| records.len() == limit).map(|(key, _)| key.clone());
         self.writes.extend(records.into_iter().map(|(key, _)| (key, None)));
@@ -64,14 +87,14 @@ impl<'a> Txn<'a> {
     }
 
     /// Raises the table's version and logs how to undo that. The caller stores the table.
-    pub fn advance(&mut self, table: &mut Table, kind: StepKind) {
+    pub fn advance(&mut self, table: &mut Table, kind: StepKind) -> Result<()> {
         table.version = TableVersion(table.version.0 + 1);
         table.changed_at = self.now;
         if !matches!(kind, StepKind::Swap { .. }) {
             self.make_due(table);
         }
         let step = Step { version: table.version, at: self.now, kind };
-        self.put(keys::step(table.id, table.version), &step);
+        self.set(keys::step(table.id, table.version), step)
     }
 
     /// Has the present version shown to readers who do not ask the catalog. Swaps wait for this, and
@@ -96,11 +119,13 @@ impl<'a> Txn<'a> {
     pub fn finish(mut self) -> (Batch, Vec<Note>) {
         let now = self.now;
         self.put(keys::last_write(), &now);
+        self.close_pages();
         (self.writes, self.notes)
     }
 
     /// Takes over what a transaction on top of this one has finished with.
     pub fn absorb(&mut self, (writes, notes): (Batch, Vec<Note>)) {
+        self.close_pages();
         self.writes.extend(writes);
         self.notes.extend(notes);
     }
@@ -142,5 +167,9 @@ impl Records for Txn<'_> {
 
     fn long_reads(&self) -> Option<&LongReads> {
         self.stored.long_reads()
+    }
+
+    fn open_pages(&self) -> Option<&OpenPages> {
+        Some(&self.pages)
     }
 }

@@ -45,9 +45,8 @@ pub(crate) fn rewind(
 fn steps(records: &dyn Records, table: &Table, mut wanted: Vec<TableVersion>) -> Result<Vec<Step>> {
     wanted.sort_unstable();
     let (before, last) = (TableVersion(wanted[0].0 - 1), wanted[wanted.len() - 1]);
-    let between = last.0 - before.0;
-    let mut steps = if wanted.len() > 1 && between <= wanted.len() as u64 * SCANNED_PER_LOOKUP {
-        records.first(keys::steps_after(table.id, before), between as usize)?
+    let mut steps = if last.0 - before.0 <= wanted.len() as u64 * SCANNED_PER_LOOKUP {
+        records.all(keys::steps(table.id, before, last))?
     } else {
         let steps = records.find_many(wanted.iter().map(|it| keys::step(table.id, *it)))?;
         steps.into_iter().flatten().collect()

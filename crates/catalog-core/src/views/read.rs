@@ -20,7 +20,9 @@ use crate::guards::checks;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::{coverage, stale};
 use crate::state::marks::Input;
-use crate::state::records::{FinishedRun, Held, Run, Standing, StepKind, Table, TableKind};
+use crate::state::records::{
+    FinishedRun, Held, Jobs, Run, Standing, Step, StepKind, Table, TableKind,
+};
 use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
@@ -124,7 +126,7 @@ pub fn files_in(
 
 /// The bundles that a target had at `version`, in block order. Each has content.
 ///
-/// Beside the bundles asked for, this reads one record for each later version.
+/// Beside the bundles asked for, this reads the step of each later version.
 pub fn partitions(
     records: &dyn Records,
     table: &Table,
@@ -132,11 +134,26 @@ pub fn partitions(
     bundles: Range<BundleId>,
 ) -> Result<Vec<Held>> {
     let undo = swaps_after(records, table, version)?;
-    let current = records.all(keys::partitions(table.id, bundles.clone()))?;
+    let current = held(records, table.id, bundles.clone())?;
     let mut held: BTreeMap<_, _> =
         current.into_iter().map(|held| (held.job.bundle, Some(held))).collect();
     held.extend(undo.into_iter().rev().filter(|(bundle, _)| bundles.contains(bundle)));
     Ok(held.into_values().flatten().filter(|held| held.content.is_some()).collect())
+}
+
+/// What a target's bundles hold now, also those that a rollback has made absent.
+pub fn held(records: &dyn Records, table: TableId, bundles: Range<BundleId>) -> Result<Vec<Held>> {
+    records.all(keys::partitions(table, bundles))
+}
+
+/// A table's undo log, oldest first.
+pub fn steps(records: &dyn Records, table: TableId) -> Result<Vec<Step>> {
+    records.all(keys::steps(table, TableVersion(0), TableVersion(u64::MAX - 1)))
+}
+
+/// What a run has recorded in these bundles.
+pub fn jobs(records: &dyn Records, run: &RunId, bundles: Range<BundleId>) -> Result<Vec<Jobs>> {
+    records.all(keys::jobs_in(run, bundles))
 }
 
 /// The bundles that were swapped after `version`.
@@ -157,7 +174,7 @@ fn swaps_after(
     if !table.retains(version) {
         return Err(expired(version));
     }
-    let steps = records.all(keys::steps_after(table.id, version))?.into_iter();
+    let steps = records.all(keys::steps(table.id, version, table.version))?.into_iter();
     let swaps = steps.filter_map(|step| match step.kind {
         StepKind::Swap { bundle, replaced } => Some((bundle, replaced)),
         StepKind::Repair { files_of, replaced } => Some((files_of.bundle, Some(replaced?))),

@@ -173,7 +173,7 @@ fn a_zombies_upload_is_found_days_later_though_history_is_seldom_looked_at() {
 #[test]
 fn a_purge_passes_each_deleted_record_once_even_across_restarts() {
     let mut catalog = Harness::new();
-    catalog.write("r", "t", 0..5000, 1);
+    catalog.write("r", "t", 0..10_000, 1);
     let table = catalog.table("t").id;
     catalog.edit(Edit::Drop(id("t"))).unwrap();
     catalog.wait(RETENTION);

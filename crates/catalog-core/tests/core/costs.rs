@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use rebundle_catalog_core::{Config, Edit, Event, Peer, read};
+use rebundle_catalog_core::{Config, Edit, Event, Peer, read, thresholds};
 use rebundle_model::catalog_link::{
     Call, CallAnswer, Open, OpenKind, Request, RequestBody, RequestId,
 };
@@ -12,7 +12,8 @@ use rebundle_model::{BundleId, Epoch, ProblemKind};
 use crate::harness::{Harness, RETENTION, columns, id};
 
 const SMALL_TABLE: u64 = 500;
-const LARGE_TABLE: u64 = 9000;
+/// It ends at the same place in a page.
+const LARGE_TABLE: u64 = SMALL_TABLE + 34 * thresholds::USUAL_PAGE_SIZE;
 const FEW: Range<u64> = 100..120;
 
 impl Harness {

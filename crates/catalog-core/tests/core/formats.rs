@@ -1,9 +1,12 @@
 //! Turns the records into those of an earlier format, and upgrades them again.
 
+use itertools::Itertools;
+use rebundle_catalog_core::read;
 use rebundle_migrations::{MIGRATIONS, SCHEDULERS};
+use rebundle_model::TableId;
 use serde_json::{Value, json};
 
-use crate::harness::Harness;
+use crate::harness::{Harness, id};
 
 impl Harness {
     pub fn as_in_format(&mut self, format: u32) {
@@ -44,8 +47,48 @@ impl Harness {
         self.migrate(name);
     }
 
-    /// Runs one migration from its start.
+    /// Runs one migration from its start. It is from before pages.
     pub fn migrate(&mut self, name: &str) {
+        self.as_without_pages(|it| it.run_migration(name));
+    }
+
+    /// Gives each job, partition and step a record of its own, and upgrades that again afterwards.
+    pub fn as_without_pages(&mut self, meanwhile: impl FnOnce(&mut Self)) {
+        let (records, mut own) = (&mut self.state.records, Vec::new());
+        let mut add = |folder: &str, place: u64, record: Value| {
+            own.push((format!("{folder}/{place:020}"), record.to_string().into()));
+        };
+        let pages = records.keys().filter(|it| it.contains("paged-"));
+        for folder in pages.map(|it| it.rsplit_once('/').unwrap().0).dedup() {
+            match *Vec::from_iter(folder.split('/')) {
+                ["paged-jobs", run] => {
+                    for it in read::jobs(records, &id(run), read::EVERY_BUNDLE).unwrap() {
+                        add(&format!("jobs/{run}"), it.bundle.0, json!(it));
+                    }
+                }
+                ["in", table, "paged-partitions"] => {
+                    let id = TableId(table.parse().unwrap());
+                    for it in read::held(records, id, read::EVERY_BUNDLE).unwrap() {
+                        add(&format!("in/{table}/partition"), it.job.bundle.0, json!(it));
+                    }
+                }
+                ["in", table, "paged-steps"] => {
+                    for it in read::steps(records, TableId(table.parse().unwrap())).unwrap() {
+                        add(&format!("in/{table}/step"), it.version.0, json!(it));
+                    }
+                }
+                _ => panic!("{folder}"),
+            }
+        }
+        records.retain(|key, _| !key.contains("paged-"));
+        records.extend(own);
+        meanwhile(self);
+        ["pages-of-jobs", "pages-of-partitions", "pages-of-steps"]
+            .into_iter()
+            .for_each(|it| self.run_migration(it));
+    }
+
+    fn run_migration(&mut self, name: &str) {
         let migration = MIGRATIONS.iter().find(|it| it.name == name).unwrap();
         let records = &mut self.state.records;
         records.remove(&format!("migration/{name}"));

@@ -20,6 +20,7 @@ mod marks;
 mod meanings;
 mod old_lineage;
 mod opens;
+mod pages;
 mod panics;
 mod redo;
 mod redo_sources;

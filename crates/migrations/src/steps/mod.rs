@@ -8,6 +8,7 @@ mod heirs;
 mod indexes;
 mod lineage;
 mod listings;
+mod pages;
 mod patches;
 mod paths;
 mod per_bundle;
@@ -60,4 +61,8 @@ pub const MIGRATIONS: &[Migration] = &[
     // No rule compares two exports any more.
     Migration::new("likenesses", "likeness/", runner::delete),
     Migration::new("unverified", "table/", unverified::ask_for_a_round),
+    // From here on, a job, partition or step may be in its page alone.
+    Migration::new("pages-of-jobs", "run/", pages::of_jobs),
+    Migration::new("pages-of-partitions", "table/", pages::of_partitions),
+    Migration::new("pages-of-steps", "table/", pages::of_steps),
 ];

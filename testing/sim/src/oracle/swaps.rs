@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use rebundle_catalog_core::read;
-use rebundle_catalog_core::records::{self, Content, Held, Job, Jobs, Progress, Table, TableKind};
+use rebundle_catalog_core::records::{self, Content, Held, Job, Progress, Table, TableKind};
+use rebundle_catalog_core::{read, thresholds};
 use rebundle_model::catalog_link::OpenKind;
 use rebundle_model::job::{MAX_GENERATIONS, Manifest, Outcome};
 use rebundle_model::state::Change;
@@ -40,9 +40,16 @@ fn table_id(text: &str) -> TableId {
     TableId(text.parse().expect("it is a table's identity"))
 }
 
+/// The start and end of those that a record is about, by its key.
+fn bundles_of(kind: &str, place: &str) -> [BundleId; 2] {
+    let width = if kind.starts_with("paged-") { thresholds::page_size() } else { 1 };
+    let place: u64 = place.parse().expect("it is a number");
+    [place, place + 1].map(|it| BundleId(it * width))
+}
+
 impl Oracle {
     pub fn catalog_wrote(&mut self, changes: &[Change], all: &Records, bucket: &Bucket) -> Verdict {
-        let mut write = self.take_apart(changes)?;
+        let mut write = self.take_apart(changes, all)?;
         let before: BTreeMap<_, _> =
             self.tables.iter().map(|(id, table)| (*id, table.version)).collect();
         let tables = write.tables.iter().map(|table| table.id).collect_vec();
@@ -135,8 +142,9 @@ impl Oracle {
         verdicts.find_or_last(Result::is_ok).expect("there is a view")
     }
 
-    fn take_apart(&mut self, changes: &[Change]) -> Verdict<Write> {
+    fn take_apart(&mut self, changes: &[Change], all: &Records) -> Verdict<Write> {
         let mut write = Write::default();
+        let (mut partitions, mut jobs) = (BTreeSet::new(), BTreeSet::new());
         for Change { key, value } in changes {
             match (&key.split('/').collect_vec()[..], value) {
                 (["run", run], Some(value)) => write.runs.push((name(run), decode(value))),
@@ -145,26 +153,32 @@ impl Oracle {
                 }
                 (["table", _], Some(value)) => write.tables.push(decode(value)),
                 (["purged", table], Some(_)) => self.note_purge(table_id(table))?,
-                (["in", table, "partition", _], Some(value)) => {
-                    let held: Held = decode(value);
-                    write.partitions.insert((table_id(table), held.job.bundle), held);
+                (["in", table, kind @ ("partition" | "paged-partitions"), place], _) => {
+                    partitions.insert((table_id(table), bundles_of(kind, place)));
                 }
-                (["jobs", run, _], Some(value)) => {
-                    let Jobs { bundle, generations, .. } = decode(value);
-                    for (generation, job) in (0..).zip(generations) {
-                        let id = JobId { run: name(run), bundle, generation };
-                        match self.jobs.get(&id) {
-                            Some(old) => ensure!(*old == job, Promise::Rule4, "{id} changed"),
-                            None => write.jobs.push((id, job)),
-                        }
-                    }
+                ([kind @ ("jobs" | "paged-jobs"), run, place], _) => {
+                    jobs.insert((name::<RunId>(run), bundles_of(kind, place)));
                 }
-                (["run" | "jobs", ..], None) => {
-                    ensure!(false, Promise::Rule4, "{key} is forgotten")
-                }
+                (["run", ..], None) => ensure!(false, Promise::Rule4, "{key} is forgotten"),
                 _ => {}
             }
         }
+        // A page is judged whole, so a write that harms a bundle's neighbours is caught too.
+        for (table, [start, end]) in partitions {
+            let held = read::held(all, table, start..end).expect("its pages are whole");
+            write.partitions.extend(held.into_iter().map(|it| ((table, it.job.bundle), it)));
+        }
+        let mut stored = BTreeMap::new();
+        for (run, [start, end]) in jobs {
+            let id = |bundle, generation| JobId { run: run.clone(), bundle, generation };
+            for jobs in read::jobs(all, &run, start..end).expect("its pages are whole") {
+                stored.extend((0..).map(|it| id(jobs.bundle, it)).zip(jobs.generations));
+            }
+            for (id, old) in self.jobs.range(id(start, 0)..id(end, 0)) {
+                ensure!(stored.get(id) == Some(old), Promise::Rule4, "{id} changed or is gone");
+            }
+        }
+        write.jobs.extend(stored.into_iter().filter(|(id, _)| !self.jobs.contains_key(id)));
         Ok(write)
     }
 

@@ -135,7 +135,14 @@ impl CommitTxn<'_, '_> {
                     return Ok(Ruling::Refuse(Outcome::Failed { reason }));
                 }
                 let now = held.as_ref().and_then(|held| held.content.as_ref());
-                let mut content = unchanged::content(self.txn, self.sabotaged, job, manifest, now)?;
+                let mut content = unchanged::content(
+                    self.txn,
+                    &self.erasure,
+                    self.sabotaged,
+                    job,
+                    manifest,
+                    now,
+                )?;
                 if let Some(terms) = &run.remakes {
                     content.iter_mut().for_each(|it| it.remade = Some(terms.remade.clone()));
                 }

@@ -125,7 +125,14 @@ impl CommitTxn<'_, '_> {
             return Ok(None);
         };
         let into = (run, &self.tables[&run.opened.table]);
-        match unchanged::content(self.txn, self.sabotaged, job, manifest, Some(&old))? {
+        match unchanged::content(
+            self.txn,
+            &self.erasure,
+            self.sabotaged,
+            job,
+            manifest,
+            Some(&old),
+        )? {
             Some(new) => self.erasure.objection(self.txn, self.sabotaged, into, &old, &new),
             None => Ok(None),
         }

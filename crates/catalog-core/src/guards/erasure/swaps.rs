@@ -116,6 +116,13 @@ impl Swaps {
         Ok(Comparison::new(records, target, held, new, keep, overhang)?.map(Objection::Uncompared))
     }
 
+    /// Whether two jobs of one bundle had the same blocks of it as input.
+    pub fn have_same_blocks(&self, records: &dyn Records, [a, b]: [&JobId; 2]) -> Result<bool> {
+        let blocks = a.bundle.blocks().into();
+        let holes = |job| self.behind(records, job).map(|it| it.holes.within(&blocks));
+        Ok(holes(a)? == holes(b)?)
+    }
+
     /// None if the `job` may replace the `held` rows whatever its imports hold.
     fn rule(
         &self,
@@ -182,6 +189,9 @@ impl Behind {
         old: &Self,
         bundle: BundleId,
     ) -> Result<Option<String>> {
+        if !self.holes.missing.overlaps(bundle.blocks()) {
+            return Ok(None);
+        }
         let [had, has] = [old, self].map(|it| it.holes.within(&bundle.blocks().into()));
         let lacking = has.missing.difference(&had.missing.union(&had.unsure));
         let mut lacking =

@@ -1,0 +1,126 @@
+//! The records that there is one of for each bundle or version: jobs, partitions and undo steps.
+//!
+//! Most name no file, and differ from their neighbours only in a few numbers. A [page](page) holds those in
+//! a few bits each. Any other has a record of its own, and its page says so. So a large record is never
+//! rewritten for a neighbour's sake, and one that is absent costs no read.
+//!
+//! Rules see whole records, one at a time, and cannot tell which way one is stored.
+
+mod kinds;
+mod page;
+mod shelf;
+
+use std::fmt;
+use std::ops::Range;
+
+use self::page::Numbers;
+pub use self::page::PageCells;
+pub use self::shelf::OpenPages;
+use self::shelf::Shelf;
+use crate::state::records::Stored;
+use crate::state::store::{Address, Addresses};
+use crate::state::thresholds::page_size;
+use crate::{Records, Result};
+
+pub trait Paged: Stored + Clone + PartialEq {
+    type Owner: Clone + Ord;
+
+    /// That of the records that no page holds.
+    fn own_folder(owner: &Self::Owner) -> String;
+
+    /// It sorts before the other, so that a purge leaves no page that names a deleted record.
+    fn page_folder(owner: &Self::Owner) -> String;
+
+    fn shelf(pages: &OpenPages) -> &Shelf<Self>;
+
+    /// All but its place that sets it apart from its like. None if it is to have a record of its own.
+    fn numbers(&self) -> Option<Numbers>;
+
+    /// Makes it the record of that place, with those numbers.
+    fn relocate(&mut self, place: u64, numbers: Numbers);
+}
+
+/// Where one record is.
+#[derive(Clone)]
+pub struct Slot<T: Paged> {
+    pub(super) owner: T::Owner,
+    pub(super) place: u64,
+}
+
+pub struct Slots<T: Paged> {
+    pub(super) owner: T::Owner,
+    pub(super) places: Range<u64>,
+}
+
+/// A page's owner and number.
+type PageId<T> = (<T as Paged>::Owner, u64);
+
+fn own_key<T: Paged>(owner: &T::Owner, place: u64) -> String {
+    format!("{}/{place:020}", T::own_folder(owner))
+}
+
+fn page_key<T: Paged>(owner: &T::Owner, number: u64) -> String {
+    format!("{}/{number:020}", T::page_folder(owner))
+}
+
+impl<T: Paged> Slot<T> {
+    fn page(&self) -> PageId<T> {
+        (self.owner.clone(), self.place / page_size())
+    }
+}
+
+impl<T: Paged> fmt::Display for Slot<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&own_key::<T>(&self.owner, self.place))
+    }
+}
+
+/// The keys of the pages that these are in.
+pub fn pages_of<T: Paged>(slots: &[Slot<T>]) -> impl Iterator<Item = String> {
+    shelf::pages_of(slots).into_iter().map(|(owner, number)| page_key::<T>(&owner, number))
+}
+
+fn with_shelf<T: Paged, R: Records + ?Sized, A>(
+    records: &R,
+    work: impl FnOnce(&Shelf<T>) -> A,
+) -> A {
+    match records.open_pages() {
+        Some(pages) => work(T::shelf(pages)),
+        None => work(&Shelf::default()),
+    }
+}
+
+impl<T: Paged> Address for Slot<T> {
+    type Record = T;
+
+    fn read<R: Records + ?Sized>(records: &R, slots: &[Self]) -> Result<Vec<Option<T>>> {
+        with_shelf(records, |shelf| {
+            shelf.open(records, slots)?;
+            slots.iter().map(|slot| shelf.get(records, slot)).collect()
+        })
+    }
+
+    fn read_one<R: Records + ?Sized>(&self, records: &R) -> Result<Option<T>> {
+        with_shelf(records, |shelf| shelf.get(records, self))
+    }
+}
+
+impl<T: Paged> Slots<T> {
+    /// The first `limit`, but no more than `own_limit` of those that take a read each.
+    pub fn first<R: Records + ?Sized>(
+        &self,
+        records: &R,
+        limit: usize,
+        own_limit: usize,
+    ) -> Result<Vec<T>> {
+        with_shelf(records, |shelf| shelf.scan(records, self, limit, own_limit))
+    }
+}
+
+impl<T: Paged> Addresses for Slots<T> {
+    type Record = T;
+
+    fn read<R: Records + ?Sized>(self, records: &R, limit: usize) -> Result<Vec<T>> {
+        self.first(records, limit, limit)
+    }
+}
