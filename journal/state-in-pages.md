@@ -1,0 +1,46 @@
+# The catalog's state in pages
+
+## The problem
+
+A hundred reruns whose outputs were 98% empty settled 2,700 to 4,600 bundles a second, where the busy day needs 8,000. An empty
+bundle cost the catalog as much as a full one: it read its outcome, its partition and the job whose emptiness it kept, and wrote those
+and an undo step. That was 700 bytes for good, or 10 GB a day.
+
+`cargo bench -p rebundle-catalog-core` isolates the loop, with the state in memory. **Roofline:** such a job changes about 30 bits, and ruling
+on it takes a few dozen comparisons, twice. So a microsecond or two, and all else is bookkeeping.
+
+## The design
+
+Jobs, partitions and undo steps are each kept in pages of 256, in `state/paged/`. A page has up to 12 *shapes*, which are records
+without their place and numbers. Each cell is absent, names a shape, or says that the record has a key of its own, as all with files do.
+Cells are stored by column, as runs of equal differences, so bundles that commit in order take a few bytes for the whole page.
+
+The rules did not change. They ask for one record, and get it whole. A transaction decodes each page once, and encodes it once.
+
+| Considered | Why not |
+|---|---|
+| Files in the page too | Large runs commit their costliest bundles first, all over the table. Each commit would rewrite 100 kB |
+| A record that overrides its page, with no mark in the page | Every empty job would still look for two records that are not there, and reads were the largest cost |
+| Rulings on ranges | It would be a second copy of every rule, to save the few microseconds that are left |
+| A type for each kind of shape | A field that someone adds to a record would be dropped silently. Now a shape is the record itself |
+| Any number of shapes | A table that is refreshed all day has another run in each bundle, and its last page would grow to 75 kB |
+| Moving old records into pages at the upgrade | It would freeze three more record types. The upgrade only marks them, from their keys, and each moves when it is next written |
+| A binary page | The columns are under a tenth of what a request writes. JSON keeps one way to read, check and migrate records |
+
+## Figures
+
+Ten tables of 5,000 bundles, 2% with a file, and 100 jobs of a run in each request. Times on this shared machine vary twofold, and the counts are exact.
+
+| Each job | Microseconds | Records read | Bytes written | Bytes kept |
+|---|--:|--:|--:|--:|
+| A first run | 24 → 5.9 | 4.2 → 0.25 | 730 → 76 | 707 → 44 |
+| A rerun | 116 → 11.5 | 10.3 → 0.55 | 1,301 → 121 | 700 → 26 |
+| Its rollback | 109 → 19 | 10.3 → 2.6 | 1,211 → 132 | 542 → 22 |
+| Listing the table, as Iceberg and `publish` do | 10 → 0.6 | 1 → 0.02 | | |
+| Expiry of three passes and the rollback | 76 → 5.2 | 7.0 → 0.17 | 1,058 → 35 | |
+
+Six of the ten reads were no bundle's: each ruling read the holes of both runs again, and the retractions of their imports. Those are now read once a request.
+
+**Pages only pay if a request has many jobs of a run.** With 5 jobs of each of 100 runs, a rerun's job went from 172 to 96 microseconds, and from 1,774 bytes written to 1,038.
+
+**Bundles with files gain little.** With a file in each and in random order, a job reads 4.1 records where it read 5.6, and writes 5% more.
