@@ -1,68 +1,40 @@
 # Stages
 
-Seven of 24 ordinary models group or order rows across bundles, and all seven were refused. This is how a run carries them out: the
-code is `crates/scheduler-core/src/work/stages.rs`. Only the chosen options were built, so the others' figures are arithmetic.
+## The problem
 
-## What a stage is
+While one fix reached ten tables, a reader saw them disagree for the whole backfill, and for 5 s with eleven scripted copies and publishes. A pull request's job could not
+ask for a diff without the right to overwrite production.
 
-| Option | Judgement |
+## How a staged function finds its inputs
+
+`dex/c.sql` says `FROM dex.b`. In the stage that must be `pr.dex__b`, after a publish `dex.b`, and after a restore `pr.dex__b` again. Fifteen places in the lineage ask
+"which table would this input be now?", and all went by the name first.
+
+| Option | Why not |
 |---|---|
-| One task over the whole table | Time does not fall with slots |
-| A run for each stage, into hidden tables | Each needs an open, commits and a close, and one pin, cancel and resume must span them. 42,000 partials would be 42,000 commits |
-| Workers stream rows to each other | A lost worker loses every task that it fed, and workers would need to reach one another |
-| More jobs of the same run, whose results are files in the store and never reach the catalog | Chosen |
+| Rewrite the SQL's names | The published recipe would differ from the file, and a Python `SOURCE` can be computed |
+| Record the staged name in the recipe | Right until the stage's name is used again. Production would then read a pull request's table |
+| Pass the reader to all fifteen | A published reader and a staged one are the same table at different times, so they would also need the stage's state |
+| **Mark the input as staged**, and follow its ID while that table is in an unpublished stage under the name's alias | Chosen. One function changes, and no record is rewritten at a switch |
 
-Such a job has an ID whose first block is past every real one. So leases, second attempts, takeovers and retries apply as they were.
-The collector needed no change either: it already keeps the files of a job that it does not know until the run is closed.
+The converse was a surprise. A table that is made in production from a *published* table must not follow it back into the stage at a restore, as it follows any renamed table.
 
-Groups and windows differ only in their plans. Each row has a place, which is a block or one of 1,000 buckets, and a task takes a range of places.
+## A changed staged table is built anew
 
-## The cost of a shuffle
+Rerunning it in place would keep unchanged bundles below it. But then the guards weigh a second push against the first: a column cannot go, and nine tenths of the rows
+cannot either. Those questions are for the publish, against production. So it is dropped, with all below it in the stage. The price is the same as the first push's.
 
-| For 42,000 bundles and 200 merges | Reads of partials |
-|---|--:|
-| A partial for each bundle | 8.4 million, and as many again to write bundles |
-| Tasks over many bundles, here 200 | 40,000 |
-| Then each bundle reads every merge | 8.4 million more |
-| Or a stage first gathers ranges of blocks, as chosen | 82,000 more |
+## A publish beside a follower
 
-A stage is divided only when it begins, by the bytes that the one before has really written. Gathering is left out when the bundles would make at most 1,024 reads.
+If the stage only caught up and then switched, a refresh of production could get ahead each time, and the publish would either starve or take a table back. So refreshes of
+those tables wait, by the mechanism that lets a user's submit pass them. The publish notes their versions once they are at rest, *then* catches up, and the commit requires
+those versions. A pass that was being checked when the hold began can still slip in. The commit is then outdated, and it all begins again.
 
-The price is that no partial outlives its run, so a refresh reads all history again. Partials for each bundle could have been kept as a cache.
+A stage's own plans ignore holds. Two publishes that each read a table which the other holds would otherwise wait for ever.
 
-## One attempt of each job
+The commit is the ordinary publish of each table, in a transaction on top of the catalog's, which is dropped if any refuses. So each table's log, retention and succession are as ever.
 
-Two attempts may give different partials, by `random()` or a tie. So a stage is leased only once its inputs and its division are durable,
-which costs one write of the state for each stage. The simulator catches a scheduler that does not wait.
+## The diff
 
-A partial that is lost is made again, and accepted only if its checksum is the same. Otherwise the run fails. Starting the later stages
-over was rejected: some bundles may be committed already, and a late result of the first round has the same job ID as one of the second.
-
-## Whole tables
-
-A table with no block column is a target whose rows all lie in bundle 0. Its one job counts positions in buckets, so many slots
-write parts of it, and they tile it as the pieces of a hot bundle do. Order, undo, the guard against shrinking and unchanged rows needed no new case.
-
-## Half rewritten
-
-A rerun of the same function that stops midway had mixed nothing, since both runs gave rows of one kind. That is false where rows move between
-bundles. It now holds only for a function that reads none of its bundled sources whole, which also covers a join to a table's own `min(block_number)`.
-
-A finished run of only the new `--blocks` did the same harm, and had been accepted: it doubled each key's latest row. It is now refused if the same function made
-the other blocks from other input. Where a race or an undo brings that state about, those blocks are half rewritten.
-
-## Measurements
-
-`bench/shuffle.py --slots 2 4 8`: 200 million rows into 100 million keys, on slots of 512 MiB, with every key's total checked. Each figure is
-one run, of two. The machine's load was 65 to 120 on 32 cores, so slots had only part of their cores. These show that the work divides, and not how well.
-
-| Slots | Wall, s | CPU, s | Highest resident size of a slot, MiB |
-|--:|--:|--:|--:|
-| 2 | 42, 34 | 49, 53 | 229 |
-| 4 | 40, 33 | 64, 56 | 230 |
-| 8 | 25, 18 | 64, 56 | 264 |
-
-Each run made about 54,500 requests to the store, whatever its slots. That is far above one read for each pair of tasks, as reckoned above. The likely
-cause is that a task sorts only what fits in memory, so a reader fetches a piece of each such part of its file. Merging the parts first was not tried.
-
-With `--by-block --keys 2000000 --slots 4`, 400 bundles took 2,017 requests and 4,000 took 14,791: the source's and the target's files included, 3.5 for each further bundle.
+It is an ordinary `--diff` run of `SELECT shared columns FROM staged` into production's table, which is durable and spread over the workers with no new task. It reads the staged table once
+more than a comparison of stored digests would. That is the first thing to try if diffs prove slow.

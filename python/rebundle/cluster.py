@@ -19,6 +19,7 @@ from .shapes import (
     RefreshOptions,
     Run,
     RunOptions,
+    Stage,
     StaleRange,
     StrPath,
     Table,
@@ -104,6 +105,22 @@ class Cluster:
     def dry_apply(self, project: StrPath, **options: Unpack[ApplyOptions]) -> list[DryModel]:
         """Checks a project and says what `apply` might compute, changing nothing."""
         return cast(list[DryModel], self._call("apply", project, dry_run=True, **options)["tables"])
+
+    def publish_stage(self, stage: str, *, allow_shrink: bool = False) -> None:
+        """Catches a stage up, and switches all of its tables in one commit. Safe to repeat."""
+        self._call("publish", stage=stage, allow_shrink=allow_shrink)
+
+    def restore_stage(self, stage: str) -> None:
+        """Puts back all the tables that a stage has replaced, in one commit. Safe to repeat."""
+        self._call("restore", stage=stage)
+
+    def drop_stage(self, stage: str) -> Stage:
+        """Drops an unpublished stage, with its tables."""
+        return cast(Stage, self._call("drop", stage=stage))
+
+    def stages(self) -> list[Stage]:
+        """With the published ones that can still be restored."""
+        return cast(list[Stage], self._call("stages"))
 
     def stale(self, table: str) -> list[StaleRange]:
         """The blocks that a refresh may have to make."""

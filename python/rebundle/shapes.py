@@ -82,6 +82,8 @@ class ApplyOptions(TypedDict, total=False):
     select: str | Sequence[str]
     param: Mapping[str, str | int]
     namespace: str
+    stage: str
+    diff: bool
     allow_shrink: bool
     detach: bool
     give_up_after: Duration
@@ -160,6 +162,10 @@ class Model(TypedDict):
     error: dict[str, str] | None
     inputs: list[str]
     runs: list[str]
+    staged_as: NotRequired[str]
+    added: NotRequired[int]
+    removed: NotRequired[int]
+    bundles_changed: NotRequired[int]
 
 
 class Apply(TypedDict):
@@ -167,6 +173,13 @@ class Apply(TypedDict):
     state: Literal["running", "done", "failed", "cancelled"]
     tables: list[Model]
     others: list[TableRefresh]
+
+
+class Stage(TypedDict):
+    stage: str
+    state: Literal["staged", "published"]
+    user: str
+    tables: list[str]
 
 
 class DryModel(TypedDict):

@@ -27,7 +27,7 @@ pub use commands::tables::{PagedImport, left_by, refuse_if_written};
 pub use commands::undo::{Unchecked, unchecked as unchecked_by_undo};
 pub use commands::{
     applies, backup_eras, block_hashes, censuses, checksums, collect, faults, hash_keys,
-    late_counts, restore, unforked,
+    late_counts, restore, stages, unforked,
 };
 pub use guards::staged::{Lookup, Sighting};
 pub use guards::{chains, checks, columns, erasure, redo};

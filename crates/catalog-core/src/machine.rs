@@ -22,7 +22,7 @@ use crate::commands::config::Config;
 use crate::commands::faults::{Fate, FaultPlayer};
 use crate::commands::{
     amendments, applies, block_hashes, censuses, checksums, collect, declare, expire, faults,
-    hash_keys, late_counts, pending_censuses, repair, reservations, restore, runs, tables,
+    hash_keys, late_counts, pending_censuses, repair, reservations, restore, runs, stages, tables,
     unchanged, uploads,
 };
 use crate::guards::staged::{Suspects, ToCheck};
@@ -403,6 +403,14 @@ impl Catalog {
                     applies::reserve(txn, (&apply, user), models, key).map(Answer::Reserved)
                 }
                 Command::Place(it) => applies::place(txn, &it).map(Answer::Moved),
+                Command::PlaceStage(it) => stages::place(txn, &it).map(Answer::Moved),
+                Command::Switch { switch, versions, data_bucket } => {
+                    stages::switch(txn, (&switch, &versions), (config.retention, &data_bucket))
+                        .map(|()| Answer::Done)
+                }
+                Command::Edit(Edit::DropStage(name), seen) => {
+                    stages::drop(txn, &name, seen).map(Answer::Stage)
+                }
                 Command::Seat(it) => applies::seat(txn, &it).map(Answer::Seated),
                 Command::Withdraw { run, owner, up_to } => {
                     reservations::withdraw(txn, &run, owner.as_ref(), up_to).map(Answer::Withdrawal)

@@ -2,6 +2,7 @@
 
 pub mod applies;
 pub mod refresh;
+pub mod stages;
 
 use std::sync::Arc;
 
@@ -9,6 +10,7 @@ use axum::Router;
 use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post, put};
+use itertools::Itertools;
 use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{Answer, Command, Edit, Records, Result, coverage, left_by, read};
 use rebundle_model::api::drafts::{Draft, DraftRequest};
@@ -19,7 +21,6 @@ use rebundle_model::api::tables::{
     Collected, Import, ImportFlags, JobStatus, Publish, TableDetail, TableFiles, TableSummary,
     Upload, UploadRequest, Written,
 };
-use rebundle_model::inspection_link::Asker;
 use rebundle_model::schema::Columns;
 use rebundle_model::table::TablePin;
 use rebundle_model::{Coverage, JobId, Problem, RunId, TableName};
@@ -31,7 +32,7 @@ use rebundle_node::{ApiResult, Caller};
 
 use crate::collector::{Collector, Reach};
 use crate::import::pages::{self, Pages};
-use crate::{Shared, chains, erasure, listings, reservations};
+use crate::{Shared, chains, listings, reservations};
 
 /// About half a million small files. More come in pages.
 const MAX_IMPORT_BYTES: usize = 128 << 20;
@@ -45,6 +46,9 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     table,
     files,
     pin,
+    pins,
+    stages::list_stages,
+    stages::drop_stage,
     listings::files_in,
     table_coverage,
     refresh::stale,
@@ -88,6 +92,9 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/versions/{id}/{version}", get(listings::files_in))
         .route("/api/v1/tables/{table}/coverage", get(table_coverage))
         .route("/api/v1/lineage", get(refresh::lineage))
+        .route("/api/v1/pins", post(pins))
+        .route("/api/v1/stages", get(stages::list_stages))
+        .route("/api/v1/stages/{stage}", axum::routing::delete(stages::drop_stage))
         .route("/api/v1/forks", post(chains::refuse_forks))
         .route("/api/v1/tables/{table}/stale", get(refresh::stale))
         .route("/api/v1/tables/{table}/mend-metadata", post(mend_metadata))
@@ -203,6 +210,20 @@ async fn pin(
     Path(name): Path<TableName>,
 ) -> ApiResult<TablePin> {
     answer(&shared, &caller, move |records| Ok(read::table(records, &name)?.pin())).await
+}
+
+/// Show the same of several tables, as they all were at one moment
+#[utoipa::path(post, path = "/api/v1/pins", request_body = [TableName],
+    responses((status = OK, body = [TablePin]), (status = "default", body = Problem)))]
+async fn pins(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Json(names): Json<Vec<TableName>>,
+) -> ApiResult<Vec<TablePin>> {
+    let pins = move |records: &dyn Records| {
+        names.iter().unique().map(|it| Ok(read::table(records, it)?.pin())).collect()
+    };
+    answer(&shared, &caller, pins).await
 }
 
 /// Show which blocks a table stands for
@@ -339,17 +360,9 @@ async fn publish(
 ) -> ApiResult<TableSummary> {
     caller.require_write(&table)?;
     caller.require_write(&name)?;
-    crate::upgrade::wait_for_name(&shared, &table).await?;
-    crate::upgrade::wait_for_name(&shared, &name).await?;
     // A run that changes the table after this look also makes the revision too old.
-    let changes = chains::refuse_to_publish(&shared, &table, &name, allow_other_chain).await?;
-    let credit = listings::credit(&shared, &caller.name(), &table).await?;
-    crate::publish::refuse_if_damaged(&shared, Asker::User(caller.name()), &table, &name).await?;
-    if !allow_shrink {
-        let asker = Asker::User(caller.name());
-        erasure::refuse_to_publish(&shared, asker, &table, &name, changes).await?;
-    }
-    drop(credit);
+    let allowed = (allow_shrink, allow_other_chain);
+    crate::publish::refuse_to_replace(&shared, &caller.name(), [&table, &name], allowed).await?;
     crate::publish::checks::refuse_to_publish(&shared, caller.name(), &table, &name).await?;
     change(&shared, bearer, Edit::Publish { table, name, allow_shrink }, revision).await
 }

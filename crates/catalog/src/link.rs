@@ -47,6 +47,7 @@ pub fn routes(shared: Shared) -> Router {
         .route(link::UNDOS_PATH, post(crate::publish::checks::before_undo))
         .route(link::REPAIRS_PATH, post(crate::verify::plan_repair))
         .merge(crate::api::applies::routes())
+        .merge(crate::api::stages::link_routes())
         .with_state(shared)
 }
 

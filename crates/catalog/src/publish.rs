@@ -9,10 +9,10 @@ use rebundle_model::api::tables::{TableContent, TableFiles};
 use rebundle_model::inspection::{CheckFiles, Condition};
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::job::DataFile;
-use rebundle_model::{Problem, ProblemKind, TableName};
+use rebundle_model::{Problem, ProblemKind, TableName, UserName};
 
 use crate::file_checks::{LOOKUPS_AT_ONCE, has_etag};
-use crate::{Shared, bucket};
+use crate::{Shared, bucket, chains, erasure, listings, upgrade};
 
 /// One failure among a table's many files does not end the check.
 const TRIES: usize = 3;
@@ -27,8 +27,26 @@ pub async fn both_tables(
     shared.read(move |it| Ok(read::find_table(it, &table)?.zip(read::find_table(it, &name)?))).await
 }
 
+/// The guards of a publish that need workers or long reads, but for the checks that it would inherit.
+pub async fn refuse_to_replace(
+    shared: &Shared,
+    user: &UserName,
+    [table, name]: [&TableName; 2],
+    (allow_shrink, allow_other_chain): (bool, bool),
+) -> Result<()> {
+    upgrade::wait_for_name(shared, table).await?;
+    upgrade::wait_for_name(shared, name).await?;
+    let changes = chains::refuse_to_publish(shared, table, name, allow_other_chain).await?;
+    let _credit = listings::credit(shared, user, table).await?;
+    refuse_if_damaged(shared, Asker::User(user.clone()), table, name).await?;
+    if !allow_shrink {
+        erasure::refuse_to_publish(shared, Asker::User(user.clone()), table, name, changes).await?;
+    }
+    Ok(())
+}
+
 /// Looks each file up. If a table would give way to this one, workers read them too.
-pub async fn refuse_if_damaged(
+async fn refuse_if_damaged(
     shared: &Shared,
     asker: Asker,
     table: &TableName,

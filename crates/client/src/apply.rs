@@ -1,9 +1,11 @@
-//! The requests that `rebundle_model::api::apply` lists.
+//! The requests that `rebundle_model::api::apply` and `stages` list.
 
 use std::time::Duration;
 
 use rebundle_model::api::apply::{ApplyRequest, ApplyStatus, DryApply};
-use rebundle_model::{RunId, RunSeq};
+use rebundle_model::api::revisions::Collection;
+use rebundle_model::api::stages::{StageSummary, SwitchRequest};
+use rebundle_model::{RunId, RunSeq, StageName};
 use reqwest::Method;
 
 use crate::service::{Effect, Request};
@@ -18,6 +20,23 @@ impl Client {
         let RunSeq(seq) = self.catalog(Request::new(Method::POST, path, Effect::Reads)).await?;
         let put = Request::new(Method::PUT, format!("applies/{id}?seq={seq}"), Effect::Idempotent);
         self.scheduler(put.json(request).taking(READING)).await
+    }
+
+    /// Starts the publish or the restore of a stage, which is then followed as an apply.
+    pub async fn switch(&self, id: &RunId, request: &SwitchRequest) -> Result<ApplyStatus> {
+        let reserve = Request::new(Method::POST, format!("reservations/{id}"), Effect::Reads);
+        let RunSeq(seq) = self.catalog(reserve).await?;
+        let put = Request::new(Method::PUT, format!("switches/{id}?seq={seq}"), Effect::Idempotent);
+        self.scheduler(put.json(request).taking(READING)).await
+    }
+
+    pub async fn stages(&self) -> Result<Vec<StageSummary>> {
+        self.catalog(Request::get("stages")).await
+    }
+
+    pub async fn drop_stage(&self, stage: &StageName) -> Result<StageSummary> {
+        let path = self.as_of_now(Collection::Tables, &format!("stages/{stage}")).await?;
+        self.catalog(Request::new(Method::DELETE, path, Effect::Once)).await
     }
 
     pub async fn dry_apply(&self, request: &ApplyRequest) -> Result<DryApply> {

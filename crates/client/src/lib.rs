@@ -266,6 +266,11 @@ impl Client {
         self.catalog(Request::get(format!("tables/{table}/pin"))).await
     }
 
+    /// As they all were at one moment, so on one side of any stage's switch.
+    pub async fn pins(&self, tables: &[TableName]) -> Result<Vec<TablePin>> {
+        self.catalog(Request::new(Method::POST, "pins", Effect::Reads).json(&tables)).await
+    }
+
     /// Those of that version that overlap `blocks`.
     pub async fn files_in(&self, pin: &TablePin, blocks: BlockRange) -> Result<Vec<SourceFile>> {
         let (version, BlockRange { start, end }) = (pin.version.0, blocks);

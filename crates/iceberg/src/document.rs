@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use iceberg::spec::{PartitionSpec, Schema, SnapshotReference, SnapshotRetention, SortOrder};
-use rebundle_catalog_core::records::{FinishedRun, Table};
+use rebundle_catalog_core::records::Table;
 use rebundle_model::TableId;
 use rebundle_model::table::TableVersion;
 use rebundle_node::{Ended, State};
@@ -86,16 +86,16 @@ fn with_checksum(text: &str, old: &str, new: &str) -> String {
 }
 
 impl Document {
-    pub fn new(
+    pub fn new<'a>(
         table: &Table,
         shape: &Shape,
         location: String,
         snapshots: Vec<Snapshot>,
-        finished: &[FinishedRun],
+        tags: impl Iterator<Item = (&'a str, TableVersion)>,
     ) -> Self {
         let tag = SnapshotRetention::Tag { max_ref_age_ms: None };
-        let tags = finished.iter().map(|FinishedRun { run, version, .. }| {
-            (run.to_string(), SnapshotReference::new(snapshot_id(table.id, *version), tag.clone()))
+        let tags = tags.map(|(name, version)| {
+            (name.to_owned(), SnapshotReference::new(snapshot_id(table.id, version), tag.clone()))
         });
         let current = snapshots.last();
         let branch = SnapshotRetention::branch(None, None, None);

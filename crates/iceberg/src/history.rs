@@ -49,6 +49,13 @@ impl History {
         Ok(Self { table, finished })
     }
 
+    /// The name of the stage that published it, and its version then, while that is retained.
+    fn stage_tag(&self) -> Option<(&str, TableVersion)> {
+        let TableKind::Target(target) = &self.table.kind else { return None };
+        let (stage, version) = target.published_as.as_ref()?;
+        (version.0 > 0 && self.table.retains(*version)).then_some((stage.as_str(), *version))
+    }
+
     /// About the memory that a load takes: the document as text, parsed, and in the answer.
     pub fn cost_of_load(&self) -> u64 {
         (self.finished.len() + INTERIM_SNAPSHOTS) as u64 * BYTES_PER_SNAPSHOT
@@ -71,6 +78,10 @@ impl History {
         *last_sequence_number >= due
             && snapshots.iter().all(|snapshot| snapshot.sequence_number >= self.table.oldest)
             && self.finished.iter().all(is_listed)
+            && self.stage_tag().filter(|it| it.0 != "main").is_none_or(|(name, version)| {
+                refs.get(name)
+                    .is_some_and(|it| it.snapshot_id == snapshot_id(self.table.id, version))
+            })
     }
 
     /// Writes the manifests that `generation` needs beyond `previous`'s, and returns its document.
@@ -94,7 +105,10 @@ impl History {
         let finished = self.finished.iter().map(|run| (run.version, run.at, Some(&run.run)));
         // Version 0 is a table that no run has committed to yet.
         let current = (table.version.0 > 0).then_some((table.version, table.changed_at, None));
-        for (version, at, run) in finished.chain(current) {
+        // Unless it is one of those, its time is unknown, and becomes that of the snapshot before it.
+        let tagged = self.stage_tag().map(|it| (it.1, UnixMillis::default(), None));
+        let all = finished.chain(current).chain(tagged).sorted_by_key(|it| it.0);
+        for (version, at, run) in all.collect_vec() {
             if !snapshots.contains_key(&version) {
                 let base = snapshots.range(..version).next_back().map(|(_, base)| base);
                 snapshots.insert(version, writer.snapshot(version, at, base).await?);
@@ -117,15 +131,19 @@ impl History {
         let mut interim = 0;
         let mut listed: Vec<_> = (snapshots.into_values().rev())
             .filter(|snapshot| {
-                snapshot.summary.contains_key(RUN) || {
-                    interim += 1;
-                    interim <= INTERIM_SNAPSHOTS
-                }
+                snapshot.summary.contains_key(RUN)
+                    || tagged.is_some_and(|it| it.0 == snapshot.sequence_number)
+                    || {
+                        interim += 1;
+                        interim <= INTERIM_SNAPSHOTS
+                    }
             })
             .collect();
         listed.reverse();
         let shape = &writer.encoder.shape;
-        Ok(Document::new(table, shape, folder.table_location(), listed, &self.finished))
+        let tags =
+            self.finished.iter().map(|it| (it.run.as_str(), it.version)).chain(self.stage_tag());
+        Ok(Document::new(table, shape, folder.table_location(), listed, tags))
     }
 }
 

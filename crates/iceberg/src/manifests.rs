@@ -176,7 +176,8 @@ mod tests {
         let as_int: fn(i32) -> Datum = |block| Datum::int(block);
         for (block_type, datum) in [("int", as_int), ("long", |block| Datum::long(block))] {
             let (table, shape) = table(block_type);
-            let document = Document::new(&table, &shape, "s3://b/t".into(), vec![], &[]);
+            let document =
+                Document::new(&table, &shape, "s3://b/t".into(), vec![], std::iter::empty());
             serde_json::from_slice::<TableMetadata>(&serde_json::to_vec(&document).unwrap())
                 .unwrap();
 

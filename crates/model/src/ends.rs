@@ -83,6 +83,7 @@ impl Ends {
 /// What a submit asks of the catalog before it chooses its bundles.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct EndsQuestion {
+    pub into: Option<TableName>,
     /// None if the output has no blocks, or the table is new.
     pub target: Option<TableId>,
     pub sources: Vec<(TableId, TableVersion)>,

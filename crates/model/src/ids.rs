@@ -44,6 +44,13 @@ fn checked_run_id(text: &str) -> Result<Arc<str>, Problem> {
     })
 }
 
+fn checked_stage_name(text: &str) -> Result<Arc<str>, Problem> {
+    let name = checked_name("stage name", &text.to_ascii_lowercase())?;
+    Some(name).filter(|it| **it != *TableName::DEFAULT_NAMESPACE).ok_or_else(|| {
+        Problem::invalid("`default` cannot be a stage").hint("choose another name, such as `pr_12`")
+    })
+}
+
 macro_rules! name_type {
     ($(#[$doc:meta])* $name:ident, $check:expr) => {
         $(#[$doc])*
@@ -71,6 +78,11 @@ name_type!(
     /// Made by the client, so that a lost reply to a submit is settled by asking about it.
     RunId,
     checked_run_id
+);
+name_type!(
+    /// It is the namespace of the stage's tables.
+    StageName,
+    checked_stage_name
 );
 name_type!(
     /// The owner of a token.

@@ -46,6 +46,7 @@ pub use coverage::{BlockSet, Coverage};
 pub use error::{Problem, ProblemKind};
 pub use format::FORMAT_VERSION;
 pub use ids::{
-    AttemptId, Epoch, JobId, RunId, RunSeq, TableId, TableName, TaskId, UserName, WorkerId,
+    AttemptId, Epoch, JobId, RunId, RunSeq, StageName, TableId, TableName, TaskId, UserName,
+    WorkerId,
 };
 pub use time::{Tick, UnixMillis};

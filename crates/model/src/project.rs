@@ -1,14 +1,15 @@
 //! What the scheduler asks the catalog and its slots about an [apply](crate::api::apply).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::api::stages::{StageState, StageSummary, SwitchRequest};
 use crate::checks::Checks;
 use crate::plan::Function;
-use crate::table::TablePin;
-use crate::{BundleSet, RunId, RunSeq, TableId, TableName, UserName};
+use crate::table::{TablePin, TableVersion};
+use crate::{BundleSet, RunId, RunSeq, StageName, TableId, TableName, UnixMillis, UserName};
 
 /// A table as users' commands have left it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +19,8 @@ pub struct Standing {
     pub bytes: u64,
     /// Those that it has.
     pub bundles: BundleSet,
+    /// The block after its last.
+    pub end: u64,
     /// None for an import.
     pub making: Option<Making>,
 }
@@ -81,6 +84,85 @@ pub enum Later {
     /// An apply, undo, publish or drop, which has decided what all of the table is to be.
     Decision,
 }
+
+/// A stage, as the catalog keeps it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Stage {
+    pub name: StageName,
+    /// These four are of its last apply, as in [`Places`].
+    pub user: UserName,
+    pub apply: RunId,
+    pub seq: RunSeq,
+    pub models: u64,
+    /// The place of its last publish or restore since then.
+    pub switched: Option<RunSeq>,
+    /// While it is published, the end of the retention of the tables that it has replaced.
+    pub published_until: Option<UnixMillis>,
+    /// Inputs first.
+    pub tables: Vec<StagedTable>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StagedTable {
+    /// Its name in production.
+    pub table: TableName,
+    /// Of the table that had that name at the stage's last apply or switch.
+    pub production: Option<Turn>,
+}
+
+impl Stage {
+    pub fn state(&self) -> StageState {
+        self.published_until.map_or(StageState::Staged, |_| StageState::Published)
+    }
+
+    pub fn is_kept(&self, now: UnixMillis) -> bool {
+        self.published_until.is_none_or(|end| now < end)
+    }
+
+    pub fn last_command(&self) -> RunSeq {
+        self.switched.unwrap_or(self.seq)
+    }
+
+    /// In the order of its tables.
+    pub fn staged_names(&self) -> impl Iterator<Item = TableName> {
+        self.tables.iter().map(|it| self.name.table(&it.table).expect("its apply has checked it"))
+    }
+
+    /// None unless it has a table for this one of production.
+    pub fn staged_as(&self, table: &TableName) -> Option<TableName> {
+        self.tables.iter().find(|it| it.table == *table).and_then(|_| self.name.table(table).ok())
+    }
+
+    pub fn summary(&self) -> StageSummary {
+        let tables = self.tables.iter().map(|it| it.table.clone()).collect();
+        StageSummary {
+            stage: self.name.clone(),
+            state: self.state(),
+            user: self.user.clone(),
+            tables,
+        }
+    }
+}
+
+/// As a [`Placing`], for an apply to a stage.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StagePlacing {
+    pub stage: Stage,
+    /// Its tables that match their files.
+    pub kept: Vec<(TableName, Turn)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Switch {
+    pub request: SwitchRequest,
+    pub user: UserName,
+    /// Its place in the order.
+    pub seq: RunSeq,
+    /// The stage's last, when it was accepted.
+    pub apply: RunId,
+}
+
+pub type Versions = BTreeMap<TableId, TableVersion>;
 
 /// What does this SQL read and use? It may have parameters that it does not use.
 #[derive(Clone, Debug, Serialize, Deserialize)]

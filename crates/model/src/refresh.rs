@@ -124,6 +124,9 @@ pub struct PlanQuestion {
     /// The tables that count as fresh, since it has made them and only later commands can have changed that.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub served: Vec<TableId>,
+    /// All tables outside this stage count as fresh too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stage: Option<crate::StageName>,
 }
 
 impl PlanQuestion {

@@ -18,7 +18,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use rebundle_model::{JobId, RunId, TableName};
 
 use commands::{
-    apply, cluster, declare, files, query, refresh, runs, setup, submit, tables, tokens, users,
+    apply, cluster, declare, files, query, refresh, runs, setup, stages, submit, tables, tokens,
+    users,
 };
 use global::Global;
 
@@ -145,14 +146,13 @@ enum Command {
         /// [NAMESPACE.]NAME
         name: TableName,
     },
-    /// Swap a whole table in under another name, atomically
+    /// Swap a whole table in under another name, or all tables of a stage, atomically
     Publish(tables::PublishArgs),
     /// Drop a table, unless an unclosed run needs it
-    #[command(after_help = "Example:\n  rebundle drop swaps_v1")]
-    Drop {
-        /// [NAMESPACE.]NAME
-        name: TableName,
-    },
+    Drop(tables::DropArgs),
+    /// List the stages that `apply --stage` has built
+    #[command(after_help = "Example:\n  rebundle stages --json | jq -r '.[].stage'")]
+    Stages,
 
     /// Print a link that opens the web page, signed in as you
     #[command(after_help = "Example:\n  xdg-open \"$(rebundle web)\"")]
@@ -229,7 +229,8 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Tables => tables::list(global).await,
         Command::Table { name } => tables::show(global, &name).await,
         Command::Publish(args) => tables::publish(global, args).await,
-        Command::Drop { name } => tables::drop(global, &name).await,
+        Command::Drop(args) => tables::drop(global, args).await,
+        Command::Stages => stages::list(global).await,
 
         Command::Web => cluster::web(global).await,
         Command::Nodes => cluster::nodes(global).await,

@@ -25,6 +25,7 @@ pub fn question(
     let all = request.blocks.is_empty().then_some(BlockRange { start: 0, end: u64::MAX });
     let planned = pass.map(PreparedPass::planned_ends);
     EndsQuestion {
+        into: Some(request.into.clone()),
         target: target.filter(|it| !it.is_lookup()).map(|it| it.id),
         sources: versions(sources),
         whole: versions(whole),

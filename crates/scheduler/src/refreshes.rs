@@ -4,6 +4,7 @@
 //! machine is durable before anything acts on it or shows it.
 
 mod applies;
+mod switches;
 mod verdicts;
 
 use std::cmp::Reverse;
@@ -18,7 +19,7 @@ use rebundle_model::api::refresh::{RefreshStatus, Refreshed};
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::refresh::{Pass, PlanQuestion};
 use rebundle_model::state::Change;
-use rebundle_model::{Problem, ProblemKind, RunId, TableName, UserName};
+use rebundle_model::{Problem, ProblemKind, RunId, StageName, TableName, UserName};
 use rebundle_node::{State, Turns, now};
 use rebundle_scheduler_core::refresh::{self, Refresh, Steps};
 use rebundle_scheduler_core::{Command, Submission, Submitted};
@@ -49,6 +50,8 @@ pub struct Refreshes {
     submitter: Arc<Submitter>,
     /// From the look at a reservation until its refresh is recorded.
     accepting: Turns<RunId>,
+    /// From the look at a stage until its publish or restore is recorded.
+    switching: Turns<StageName>,
     verdicts: Verdicts,
     unfinished: parking_lot::Mutex<BTreeMap<RunId, Arc<Machine>>>,
 }
@@ -107,6 +110,7 @@ impl Refreshes {
             runs,
             submitter,
             accepting: Turns::default(),
+            switching: Turns::default(),
             verdicts: Verdicts::default(),
             unfinished,
         });
@@ -232,6 +236,7 @@ impl Refreshes {
 
     fn drive(self: &Arc<Self>, refresh: Refresh) {
         let (all, id) = (self.clone(), refresh.status().run.clone());
+        let held = refresh.switching().map(|it| self.submitter.hold(&it.held));
         let machine = Machine {
             durable: watch::Sender::new(refresh),
             changing: Mutex::new(()),
@@ -246,6 +251,7 @@ impl Refreshes {
                 tracing::warn!(run = %id, %problem, "a refresh has to wait");
                 sleep(ROUND).await;
             }
+            drop(held);
             all.unfinished.lock().remove(&id);
         });
     }
@@ -271,11 +277,16 @@ impl Refreshes {
     }
 
     async fn see_through(&self, machine: &Machine) -> Result<(), Problem> {
-        self.place(machine).await?;
         let (mut endings, mut changes) = (self.core.endings(), machine.durable.subscribe());
         // The runs that the last plan waits for. While all are at work, another would say the same.
         let mut waits_for = BTreeSet::new();
         loop {
+            if self.carry_out_switch(machine).await?
+                && machine.durable.borrow().status().state.has_ended()
+            {
+                return Ok(());
+            }
+            self.place(machine).await?;
             endings = endings.resubscribe();
             let planning = self.verdicts.planning().await;
             let mut writers = self.core.query(|core, _| core.writers_by_run()).await?;
@@ -291,8 +302,13 @@ impl Refreshes {
                 let covered = plan.iter().flat_map(|it| &it.tables).map(|it| &it.name);
                 let covered: BTreeSet<&TableName> = covered.collect();
                 writers.retain(|_, table| covered.contains(table));
-                let busy =
-                    writers.values().cloned().chain(self.submitter.awaited_tables()).collect();
+                // Two switches that each read what the other holds would wait for ever.
+                let awaited = self
+                    .submitter
+                    .awaited_tables()
+                    .into_iter()
+                    .filter(|_| refresh.stage().is_none());
+                let busy = writers.values().cloned().chain(awaited).collect();
                 let Steps { runs: starts, amendments, models } =
                     self.change(machine, |it| it.advance(now().wall, plan, &busy)).await?;
                 waits_for = writers.into_keys().chain(machine.durable.borrow().awaited()).collect();
@@ -302,7 +318,9 @@ impl Refreshes {
                 for amendment in &amendments {
                     self.submitter.amend(amendment).await?;
                 }
-                if !amendments.is_empty() {
+                if !amendments.is_empty()
+                    || machine.durable.borrow().switching().is_some_and(|it| it.is_asked)
+                {
                     waits_for.clear();
                     continue;
                 }

@@ -55,14 +55,20 @@ pub fn unreserved(apply: &RunId, models: u64) -> Problem {
 pub fn place(txn: &mut Txn, Placing { seq, tables }: &Placing) -> Result<Vec<TableName>> {
     let mut moved = Vec::new();
     for (name, seen) in tables {
-        if txn.find(&keys::name_seq(name))? < Some(*seq) {
-            txn.put(keys::name_seq(name), seq);
-        }
+        fence(txn, name, *seq)?;
         if load::find_table(txn, name)?.as_ref().and_then(turn) != *seen {
             moved.push(name.clone());
         }
     }
     Ok(moved)
+}
+
+/// Keeps every submit that was sent before this `seq` off a name.
+pub(crate) fn fence(txn: &mut Txn, name: &TableName, seq: RunSeq) -> Result<()> {
+    if txn.find(&keys::name_seq(name))? < Some(seq) {
+        txn.put(keys::name_seq(name), &seq);
+    }
+    Ok(())
 }
 
 pub fn seat(txn: &mut Txn, Seating { run, user, seq, table }: &Seating) -> Result<Seat> {

@@ -26,6 +26,7 @@ pub mod requests;
 pub mod reservations;
 pub mod restore;
 pub mod runs;
+pub mod stages;
 pub mod tables;
 pub mod unchanged;
 pub mod undo;

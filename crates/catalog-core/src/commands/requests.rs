@@ -2,12 +2,13 @@
 
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::reservations::Withdrawal;
+use rebundle_model::api::stages::StageSummary;
 use rebundle_model::api::tables::TableSummary;
 use rebundle_model::api::undo::Restored;
 use rebundle_model::declarations::{Declarations, Declare};
 use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::layout::{Digest, UploadKey};
-use rebundle_model::project::{Placing, Seat, Seating};
+use rebundle_model::project::{Placing, Seat, Seating, StagePlacing, Switch, Versions};
 use rebundle_model::refresh::Amendment;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{JobId, RunId, RunSeq, TableId, TableName, UserName};
@@ -39,7 +40,14 @@ pub enum Command {
         key: Option<String>,
     },
     Place(Placing),
+    PlaceStage(Box<StagePlacing>),
     Seat(Seating),
+    /// Publishes or restores a stage, if production's tables have these versions.
+    Switch {
+        switch: Box<Switch>,
+        versions: Versions,
+        data_bucket: String,
+    },
     /// Voids this owner's reservations under the ID, or with none everybody's.
     Withdraw {
         run: RunId,
@@ -103,6 +111,7 @@ pub enum Edit {
     Declare(TableName, Declare),
     Prune(TableName, Declare, Box<super::declare::prune::Pruning>),
     Drop(TableName),
+    DropStage(rebundle_model::StageName),
     /// Undoes the name's last drop, publish, import or declaration.
     Restore {
         name: TableName,
@@ -124,6 +133,7 @@ pub enum Answer {
     /// As [`Placing`] says.
     Moved(Vec<TableName>),
     Seated(Seat),
+    Stage(StageSummary),
     DigestKey(Option<DigestKey>),
     Withdrawal(Withdrawal),
     Expired {

@@ -10,7 +10,7 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{Problem, TableId, TableName};
 
-use crate::commands::{declare, reservations, tables};
+use crate::commands::{declare, reservations, stages, tables};
 use crate::guards::{checks, revisions};
 use crate::lineage::{coverage, inputs};
 use crate::state::censuses::Stamps;
@@ -33,6 +33,7 @@ pub(crate) fn logging(
     from: Option<&TableName>,
     edit: impl FnOnce(&mut Txn) -> Result<Table>,
 ) -> Result<Table> {
+    [name].into_iter().chain(from).try_for_each(|it| stages::refuse_to_change(txn, it, None))?;
     let old = load::find_table(txn, name)?;
     let table = edit(txn)?;
     let kind = match (old, from) {
@@ -126,6 +127,7 @@ pub(crate) fn restore(
     data_bucket: &str,
     seen: u64,
 ) -> Result<Restored> {
+    stages::refuse_to_change(txn, name, None)?;
     let names: Vec<_> = [name].into_iter().chain(other).map(keys::name_revision).collect();
     if other_name(txn, name)?.as_ref() != other || !revisions::claim(txn, &names, seen)? {
         return Err(Collection::Tables.changed_meanwhile(format_args!("`{name}`")));

@@ -14,7 +14,8 @@ use rebundle_model::{BundleSet, Problem, RunId, RunSeq, TableId, TableName, size
 
 use crate::commands::undo::Plan;
 use crate::commands::{
-    collect, diff, evolution, recheck, remake, removal, repair, reservations, unchanged, undo,
+    collect, diff, evolution, recheck, remake, removal, repair, reservations, stages, unchanged,
+    undo,
 };
 use crate::guards::erasure;
 use crate::guards::redo::Newcomer;
@@ -64,9 +65,14 @@ fn describe(
     target: &TableName,
     redo: Option<&Redo>,
 ) -> Result<CallAnswer> {
+    let stage = crate::state::stages::around(txn, target)?;
     let sources = sources.iter().map(|name| match redo {
         Some(redo) => redo_sources::source(txn, redo, name),
-        None => Ok(load::table(txn, name)?.pin()),
+        None => {
+            let staged = stage.as_ref().and_then(|it| it.staged_as(name));
+            let table = load::table(txn, staged.as_ref().unwrap_or(name))?;
+            Ok(TablePin { name: name.clone(), ..table.pin() })
+        }
     });
     let sources: Vec<_> = sources.collect::<Result<_>>()?;
     size::check_columns("the sources'", &sources, size::MAX_SOURCE_COLUMN_BYTES)?;
@@ -112,6 +118,9 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     let request = &Open { bundles, ..request.clone() };
     if request.bundles.is_empty() {
         return Err(Problem::invalid("the run has no bundles").hint("widen `--blocks`"));
+    }
+    if request.remaking().is_none() {
+        stages::refuse_to_change(txn, &request.target, request.seq)?;
     }
     let existing = load::find_table(txn, &request.target)?;
     let is_new = existing.is_none() && matches!(request.kind, OpenKind::Function { .. });
@@ -429,6 +438,7 @@ fn create_target(
             due: version,
             inherited_checks: Vec::new(),
             cleared: Vec::new(),
+            published_as: None,
         }),
         block_column: block_column.into(),
         version,

@@ -12,7 +12,7 @@ use crate::state::marks::Input;
 use crate::state::records::{Run, Table};
 use crate::state::store::Typed;
 use crate::state::writers::hashes;
-use crate::state::{keys, load, succession};
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// The table that a redo's function means by a `name`, pinned under that name.
@@ -26,10 +26,10 @@ pub(crate) fn source(records: &dyn Records, redo: &Redo, name: &TableName) -> Re
 
 /// The table that a run's function would now read, where it read that one `then`.
 pub(crate) fn in_place_of(records: &dyn Records, run: &RunId, then: &Input) -> Result<Table> {
-    match (
-        succession::living(records, then.id, &then.name)?,
-        load::find_table(records, &then.name)?,
-    ) {
+    if let Some(table) = then.in_stage(records)? {
+        return Ok(table);
+    }
+    match (then.living(records)?, load::find_table(records, &then.name)?) {
         (Some(read), Some(now)) if read.id != now.id => Err(Problem::conflict(format!(
             "the `{}` that run `{run}` read is `{}` now, and another table has its name",
             then.name, read.name

@@ -46,7 +46,7 @@ fn behind(records: &dyn Records, pin: (TableId, TableVersion)) -> Result<Provena
 }
 
 pub fn of_submit(records: &dyn Records, question: &EndsQuestion) -> Result<EndsAnswer> {
-    let EndsQuestion { target, sources: pins, whole, arms, asked, planned } = question;
+    let EndsQuestion { into, target, sources: pins, whole, arms, asked, planned } = question;
     let load = |pins: &[_]| pins.iter().map(|it| Source::load(records, *it)).try_collect();
     let (sources, whole): (Vec<_>, Vec<_>) = (load(pins)?, load(whole)?);
     let table = target.map(|it| load::table_with_id(records, it)).transpose()?.flatten();
@@ -77,6 +77,12 @@ pub fn of_submit(records: &dyn Records, question: &EndsQuestion) -> Result<EndsA
             ends.until = stop(&sources, kept_until, &coverage::of(records, table)?, &gone);
         }
         retracted = Some(gone);
+    } else if let Some(into) = into.as_ref().filter(|_| table.is_none() && ends.spans.is_empty()) {
+        // A staged table counts as a rerun: its publish weighs it against production's.
+        let apart = sources.iter().map(|it| it.blocks.end()).minmax().into_option();
+        if let Some((lowest, _)) = apart.filter(|it| 0 < it.0 && it.0 < it.1) {
+            ends.until = crate::state::stages::around(records, into)?.map(|_| lowest);
+        }
     }
     Ok(EndsAnswer { ends, retracted: retracted.unwrap_or_default(), other_chains, without_chain })
 }

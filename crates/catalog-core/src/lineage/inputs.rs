@@ -23,7 +23,7 @@ use crate::state::retractions::{Retraction, Retractions};
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
-use crate::state::{keys, listings, marks, summaries};
+use crate::state::{keys, listings, marks, stages, summaries};
 use crate::{Records, Result};
 
 /// Of a table's current version.
@@ -147,7 +147,10 @@ pub(crate) fn input(
     target: &TableName,
 ) -> Result<Input> {
     let source = records.require(&keys::table(pin.id))?;
+    let is_staged = stages::stands_for(records, &source, &pin.name)?
+        && source.name.namespace() == target.namespace();
     let input = |marks: MarkMap, ancestry| Input {
+        is_staged,
         name: pin.name.clone(),
         id: pin.id,
         version: pin.version,

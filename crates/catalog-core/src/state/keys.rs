@@ -11,11 +11,12 @@ use rebundle_model::declarations::Declarations;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::hash_keys::{HashColumn, HashFact, IndexPart};
 use rebundle_model::layout::Digest;
+use rebundle_model::project::Stage;
 use rebundle_model::refresh::Choice;
 use rebundle_model::row_sums::BlockSums;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
-    BundleId, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis, UserName,
+    BundleId, BundleSet, RunId, RunSeq, StageName, TableId, TableName, UnixMillis, UserName,
 };
 
 use crate::state::censuses::{CensusId, PendingCensus, StampsRecord, Uncounted};
@@ -122,6 +123,19 @@ pub fn name_revision(name: &TableName) -> Key<u64> {
 /// that of its last apply.
 pub fn name_seq(name: &TableName) -> Key<RunSeq> {
     key(format!("name-seq/{name}"))
+}
+
+pub fn stage(name: &StageName) -> Key<Stage> {
+    key(format!("stage/{name}"))
+}
+
+pub fn stages() -> Keys<Stage> {
+    under("stage")
+}
+
+/// As [`name_revision`], for a stage's applies, switches and drops.
+pub fn stage_revision(name: &StageName) -> Key<u64> {
+    key(format!("stage-revision/{name}"))
 }
 
 pub fn name(name: &TableName) -> Key<TableId> {

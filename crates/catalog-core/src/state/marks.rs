@@ -20,7 +20,7 @@ use crate::state::ancestry::Ancestry;
 use crate::state::records::Table;
 use crate::state::txn::Txn;
 use crate::state::versioned::{self, Versioned};
-use crate::state::{keys, load, succession};
+use crate::state::{keys, load, stages, succession};
 use crate::{Records, Result};
 
 /// One source as a run read it.
@@ -37,6 +37,9 @@ pub struct Input {
     /// In a union of different chains, the blocks of its arm. No others were read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub span: Option<BlockRange>,
+    /// The run and this table were in a stage, in which the table stood for `name`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_staged: bool,
 }
 
 /// In block order. A bundle that the table lacks has no mark.
@@ -111,10 +114,28 @@ impl Input {
     /// The table that a function would now read in its place: what has the name that was read or,
     /// if nothing has, what has become of that table.
     pub(crate) fn table_now(&self, records: &dyn Records) -> Result<Option<Table>> {
-        if let Some(table) = load::find_table(records, &self.name)? {
+        if let Some(table) = self.in_stage(records)? {
+            return Ok(Some(table));
+        } else if let Some(table) = load::find_table(records, &self.name)? {
             return Ok(Some(table));
         }
-        succession::living(records, self.id, &self.name)
+        self.living(records)
+    }
+
+    /// The table that was read, while it and its reader are in their stage.
+    pub(crate) fn in_stage(&self, records: &dyn Records) -> Result<Option<Table>> {
+        match self.is_staged.then(|| load::table_with_id(records, self.id)).transpose()?.flatten() {
+            Some(table) if stages::stands_for(records, &table, &self.name)? => Ok(Some(table)),
+            _ => Ok(None),
+        }
+    }
+
+    /// What has become of that table. Production does not follow one that has gone back into its stage.
+    pub(crate) fn living(&self, records: &dyn Records) -> Result<Option<Table>> {
+        match succession::living(records, self.id, &self.name)? {
+            Some(table) if stages::stands_for(records, &table, &self.name)? => Ok(None),
+            found => Ok(found),
+        }
     }
 }
 

@@ -18,6 +18,7 @@ pub mod records;
 pub mod remakes;
 pub mod retractions;
 pub mod sabotage;
+pub mod stages;
 pub mod store;
 pub mod succession;
 pub mod summaries;

@@ -15,6 +15,7 @@ use rebundle_model::chains::BundleChains;
 use rebundle_model::declarations::Declarations;
 use rebundle_model::digest::DigestKey;
 use rebundle_model::hash_keys::{HashFact, IndexPart};
+use rebundle_model::project::Stage;
 use rebundle_model::refresh::Choice;
 use rebundle_model::row_sums::BlockSums;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis, stored_records};
@@ -87,6 +88,7 @@ stored_records![
     Run,
     RunId,
     RunSeq,
+    Stage,
     StampsRecord,
     Step,
     String,

@@ -15,7 +15,8 @@ use utoipa::ToSchema;
 
 use super::refresh::TableRefresh;
 use super::runs::{FunctionRun, RunState};
-use crate::{Problem, RunId, TableName, UnixMillis, UserName};
+use super::stages::{Comparison, SwitchRequest};
+use crate::{Problem, RunId, StageName, TableName, UnixMillis, UserName};
 
 pub const MAX_MODELS: usize = 10_000;
 
@@ -35,6 +36,12 @@ pub struct ApplyRequest {
     pub params: BTreeMap<String, String>,
     #[serde(default)]
     pub allow_shrink: bool,
+    /// Builds what would change in this stage, and changes nothing in production.
+    #[serde(default)]
+    pub stage: Option<StageName>,
+    /// Compares each staged table with production's.
+    #[serde(default)]
+    pub diff: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -91,6 +98,9 @@ pub struct ApplyStatus {
     pub tables: Vec<ModelStatus>,
     /// The tables without a file that they are made from. Those are only refreshed.
     pub others: Vec<TableRefresh>,
+    /// If it is the publish or the restore of a stage.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub switch: Option<SwitchRequest>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -106,6 +116,12 @@ pub struct ModelStatus {
     pub inputs: Vec<TableName>,
     /// Those that the apply has started in this table.
     pub runs: Vec<RunId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub staged_as: Option<TableName>,
+    /// With `diff`, once a staged table has been compared.
+    #[serde(flatten)]
+    #[schema(value_type = Comparison)]
+    pub comparison: Option<Comparison>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -125,4 +141,6 @@ pub struct DryModel {
     pub bytes_to_read: Option<u64>,
     /// The slot time that so many bundles took when its function was last run. Null for a new model.
     pub slot_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub staged_as: Option<TableName>,
 }

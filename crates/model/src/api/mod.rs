@@ -11,6 +11,7 @@ pub mod repair;
 pub mod reservations;
 pub mod revisions;
 pub mod runs;
+pub mod stages;
 pub mod tables;
 pub mod undo;
 pub mod users;

@@ -28,12 +28,12 @@ fn confirms_a_change(request: &Request) -> bool {
         ("GET" | "HEAD", _)
         | (
             _,
-            ["dry-run" | "dry-refresh" | "dry-apply" | "forks"]
+            ["dry-run" | "dry-refresh" | "dry-apply" | "forks" | "pins"]
             | ["tables", _, "draft" | "mend-metadata" | "verify"],
         ) => false,
         // These free a full bucket, or let go of a table that is to be dropped.
         (_, ["gc"] | ["runs" | "refreshes", _, "cancel" | "close"])
-        | ("DELETE", ["tables" | "reservations", _]) => false,
+        | ("DELETE", ["tables" | "reservations" | "stages", _]) => false,
         // Tokens and sessions leave traces of their own.
         (_, ["users" | "sessions", ..]) => false,
         _ => true,

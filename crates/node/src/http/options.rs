@@ -42,7 +42,7 @@ fn options(method: &str, path: &str) -> Vec<String> {
         ("GET" | "HEAD", ["refreshes" | "applies", _]) => names::<WaitQuery>(),
         ("GET" | "HEAD", ["fates"]) => names::<FatesQuery>(),
         ("GET" | "HEAD", ["versions", _, _]) => names::<BlocksQuery>(),
-        ("PUT", ["runs" | "refreshes" | "applies", _]) => names::<SubmitQuery>(),
+        ("PUT", ["runs" | "refreshes" | "applies" | "switches", _]) => names::<SubmitQuery>(),
         ("POST", ["reservations", _]) => names::<ReserveQuery>(),
         ("DELETE", ["reservations", _]) => names::<WithdrawQuery>(),
         ("POST", ["runs", _, "cancel"]) => {
@@ -53,7 +53,7 @@ fn options(method: &str, path: &str) -> Vec<String> {
             [names::<RevisionQuery>(), names::<ImportFlags>(), names::<PagesQuery>()].concat()
         }
         ("POST", ["runs", _, _] | ["tables", _, "declare" | "publish" | "restore"])
-        | ("DELETE", ["tables" | "users", _])
+        | ("DELETE", ["tables" | "users" | "stages", _])
         | ("PUT", ["faults"]) => names::<RevisionQuery>(),
         _ => Vec::new(),
     }

@@ -44,6 +44,7 @@ pub const UNDOS_PATH: &str = "/link/v1/undos";
 pub const STANDINGS_PATH: &str = "/link/v1/standings";
 pub const PLACES_PATH: &str = "/link/v1/places";
 pub const PLACINGS_PATH: &str = "/link/v1/placings";
+pub const STAGES_PATH: &str = "/link/v1/stages";
 pub const SEATS_PATH: &str = "/link/v1/seats";
 pub const REFRESHES_PATH: &str = "/link/v1/refreshes";
 pub const AMENDMENTS_PATH: &str = "/link/v1/amendments";

@@ -8,12 +8,12 @@ use rebundle_model::api::apply::{
     ApplyRequest, ApplyStatus, DryApply, DryModel, ModelState, ModelStatus,
 };
 use rebundle_model::api::runs::RunState;
-use rebundle_model::{Problem, RunId, TableName};
+use rebundle_model::{Problem, RunId, StageName, TableName};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::follow::FollowArgs;
 use super::submit::{distinct_params, new_id, parse_param};
-use super::{refresh, waiting};
+use super::{refresh, stages, waiting};
 use crate::exit::{Code, Exit};
 use crate::global::Global;
 use crate::output::{self, counted, note, number};
@@ -24,6 +24,7 @@ use crate::project;
 Examples:
   rebundle apply models --dry-run
   rebundle apply models --select dex.trades
+  rebundle apply models --stage pr_12 --diff
   rebundle apply models --namespace base --param factory=0x33128a8f")]
 pub struct ApplyArgs {
     /// A folder in which `dex/trades.sql` or `dex/trades.py` makes `dex.trades`
@@ -31,6 +32,12 @@ pub struct ApplyArgs {
     /// Only this model, all below it, and the inputs of all those; repeat for several
     #[arg(long, value_name = "TABLE")]
     select: Vec<String>,
+    /// Build what would change as tables of this namespace, and leave production as it is
+    #[arg(long, value_name = "NAME")]
+    stage: Option<StageName>,
+    /// Count the rows that each staged table adds to production's and removes
+    #[arg(long, requires = "stage", conflicts_with = "dry_run")]
+    diff: bool,
     /// The value of `$NAME` in every model that uses it; repeat for several
     #[arg(long, value_name = "NAME=VALUE", value_parser = parse_param)]
     param: Vec<(String, String)>,
@@ -61,6 +68,8 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
         select: args.select.iter().map(table).collect::<Result<_, _>>()?,
         params: distinct_params(args.param)?,
         allow_shrink: args.allow_shrink,
+        stage: args.stage,
+        diff: args.diff,
         ..project::read(&args.path, namespace)?
     };
     let client = global.client()?;
@@ -111,6 +120,9 @@ pub fn show(global: &Global, status: &ApplyStatus) -> anyhow::Result<()> {
 
 /// For one that has ended. Anything but `done` is an error.
 pub fn report(global: &Global, status: &ApplyStatus) -> anyhow::Result<()> {
+    if let Some(switch) = &status.switch {
+        return stages::report(global, status, switch);
+    }
     global.show(status, describe)?;
     if let Some(failure) = conclusion(status) {
         return Err(failure.into());
@@ -124,13 +136,44 @@ pub fn report(global: &Global, status: &ApplyStatus) -> anyhow::Result<()> {
 }
 
 fn describe(ApplyStatus { tables, others, .. }: &ApplyStatus) -> String {
-    let models = tables.iter().map(|ModelStatus { table, change, state, bundles, .. }| {
-        [table.to_string(), change.to_string(), state.to_string(), number(*bundles)]
-    });
+    let heading = [
+        "TABLE",
+        "CHANGE",
+        "STATE",
+        "BUNDLES",
+        "STAGED AS",
+        "ADDED",
+        "REMOVED",
+        "BUNDLES CHANGED",
+        "COLUMNS",
+    ];
+    let width =
+        match tables.iter().map(|it| (it.comparison.is_some(), it.staged_as.is_some())).max() {
+            Some((true, _)) => heading.len(),
+            Some((_, true)) => 5,
+            _ => 4,
+        };
+    let models = tables.iter().map(
+        |ModelStatus { table, change, state, bundles, staged_as, comparison, .. }| {
+            let mut row =
+                vec![table.to_string(), change.to_string(), state.to_string(), number(*bundles)];
+            row.extend(staged_as.as_ref().map(ToString::to_string));
+            if let Some(it) = comparison {
+                row.extend([it.added, it.removed, it.bundles_changed].map(number));
+                let added = it.columns_added.iter().map(|it| format!("+{it}"));
+                let columns = Vec::from_iter(
+                    it.columns_removed.iter().map(|it| format!("-{it}")).chain(added),
+                );
+                row.extend((!columns.is_empty()).then(|| columns.join(" ")));
+            }
+            row.resize(width, "-".into());
+            row
+        },
+    );
     let others = others.iter().map(|it| {
-        [it.table.to_string(), "no file".into(), it.state.to_string(), number(it.bundles)]
+        vec![it.table.to_string(), "no file".into(), it.state.to_string(), number(it.bundles)]
     });
-    output::table(["TABLE", "CHANGE", "STATE", "BUNDLES"], others.chain(models))
+    output::table(&heading[..width], others.chain(models))
 }
 
 fn describe_dry_run(DryApply { tables }: &DryApply) -> String {

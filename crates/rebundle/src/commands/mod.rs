@@ -10,6 +10,7 @@ pub mod query;
 pub mod refresh;
 pub mod runs;
 pub mod setup;
+pub mod stages;
 pub mod submit;
 pub mod tables;
 pub mod tokens;

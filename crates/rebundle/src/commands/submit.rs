@@ -10,9 +10,10 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::{BlockBounds, DryRun, FunctionRun, Redo, Submit};
+use rebundle_model::api::stages::{StageState, SwitchRequest};
 use rebundle_model::inspection::Unproven;
 use rebundle_model::plan::Splitting;
-use rebundle_model::{Problem, RunId, TableName, list_ranges};
+use rebundle_model::{Problem, RunId, StageName, TableName, list_ranges};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -154,11 +155,16 @@ pub struct RollbackArgs {
 #[command(after_help = "\
 Examples:
   rebundle restore swaps
-  rebundle restore swaps --to fix-swaps")]
+  rebundle restore swaps --to fix-swaps
+  rebundle restore --stage pr_12")]
 #[command(mut_arg("id", |arg| arg.requires("to")), mut_arg("detach", |arg| arg.requires("to")))]
 pub struct RestoreArgs {
     /// The table's name. Each restore goes one drop, publish, import or declaration further back
-    name: TableName,
+    #[arg(required_unless_present = "stage")]
+    name: Option<TableName>,
+    /// Put back all the tables that this stage has replaced, in one commit
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["name", "to"])]
+    stage: Option<StageName>,
     /// Undo every run and rollback after this one instead
     #[arg(long, value_name = "RUN")]
     to: Option<RunId>,
@@ -293,7 +299,12 @@ pub async fn redo(global: &Global, args: RedoArgs) -> anyhow::Result<()> {
 }
 
 pub async fn restore(global: &Global, args: RestoreArgs) -> anyhow::Result<()> {
-    let RestoreArgs { name: table, to, start: how } = args;
+    let RestoreArgs { name, stage, to, start: how } = args;
+    if let Some(stage) = stage {
+        let request = SwitchRequest { stage, to: StageState::Staged, allow_shrink: false };
+        return super::stages::switch(global, request, &how.follow).await;
+    }
+    let table = name.expect("it is required without a stage");
     let Some(to) = to else { return super::tables::restore(global, &table).await };
     let id = new_id(&format!("restore-{}", table.name()));
     start(global, id, Submit::Restore { table, to }, how).await

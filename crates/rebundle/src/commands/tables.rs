@@ -1,11 +1,14 @@
 //! The commands that describe, rename, drop and restore tables.
 
 use rebundle_client::Client;
+use rebundle_model::api::stages::{StageState, SwitchRequest};
 use rebundle_model::api::tables::{IcebergLocation, Publish, TableDetail, TableSummary, Written};
 use rebundle_model::api::undo::{Restored, Stale};
 use rebundle_model::schema::{ColumnKind, Columns};
-use rebundle_model::{BlockRange, TableName, layout, list_ranges};
+use rebundle_model::{BlockRange, StageName, TableName, layout, list_ranges};
 
+use super::follow::FollowArgs;
+use super::stages;
 use super::waiting::on_workers;
 use crate::exit::Exit;
 use crate::global::Global;
@@ -13,21 +16,38 @@ use crate::output::{self, counted, note, number, size};
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-Example:
-  rebundle run swaps.sql --into swaps_v2
-  rebundle publish swaps_v2 --as swaps")]
+Examples:
+  rebundle run swaps.sql --into swaps_v2 && rebundle publish swaps_v2 --as swaps
+  rebundle publish --stage pr_12")]
 pub struct PublishArgs {
     /// The table that holds the new rows
-    new: TableName,
+    #[arg(required_unless_present = "stage", requires = "name")]
+    new: Option<TableName>,
     /// The name that it takes over
     #[arg(long = "as", value_name = "NAME")]
-    name: TableName,
+    name: Option<TableName>,
+    /// Catch this stage up, and switch all of its tables in one commit
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["new", "name", "allow_other_chain"])]
+    stage: Option<StageName>,
     /// Go ahead though it lacks bundles of the table that it replaces, or nine tenths of its rows
     #[arg(long)]
     allow_shrink: bool,
     /// Go ahead though the table that it replaces was made from another chain
     #[arg(long)]
     allow_other_chain: bool,
+    #[command(flatten)]
+    follow: FollowArgs,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  rebundle drop swaps_v1\n  rebundle drop --stage pr_12")]
+pub struct DropArgs {
+    /// [NAMESPACE.]NAME
+    #[arg(required_unless_present = "stage")]
+    name: Option<TableName>,
+    /// Drop this unpublished stage, with its tables
+    #[arg(long, value_name = "NAME", conflicts_with = "name")]
+    stage: Option<StageName>,
 }
 
 pub async fn list(global: &Global) -> anyhow::Result<()> {
@@ -51,7 +71,12 @@ pub async fn show(global: &Global, table: &TableName) -> anyhow::Result<()> {
 }
 
 pub async fn publish(global: &Global, args: PublishArgs) -> anyhow::Result<()> {
-    let PublishArgs { new, name, allow_shrink, allow_other_chain } = args;
+    let PublishArgs { new, name, stage, allow_shrink, allow_other_chain, follow } = args;
+    if let Some(stage) = stage {
+        let request = SwitchRequest { stage, to: StageState::Published, allow_shrink };
+        return stages::switch(global, request, &follow).await;
+    }
+    let (new, name) = new.zip(name).expect("they are required without a stage");
     let client = global.client()?;
     let replaced = client.tables().await?.into_iter().find(|table| table.pin.name == name);
     let publish = Publish { name: name.clone(), allow_shrink, allow_other_chain };
@@ -64,7 +89,11 @@ pub async fn publish(global: &Global, args: PublishArgs) -> anyhow::Result<()> {
         .show(&table, |table| format!("Published {new} as {name}: {}", counted(table.rows, "row")))
 }
 
-pub async fn drop(global: &Global, name: &TableName) -> anyhow::Result<()> {
+pub async fn drop(global: &Global, DropArgs { name, stage }: DropArgs) -> anyhow::Result<()> {
+    if let Some(stage) = &stage {
+        return stages::drop(global, stage).await;
+    }
+    let name = &name.expect("it is required without a stage");
     let client = global.client()?;
     let table =
         (client.drop_table(name).await).map_err(|error| Exit::asking(error, "rebundle tables"))?;

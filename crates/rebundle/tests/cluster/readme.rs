@@ -83,8 +83,14 @@ fn the_example_project_works_as_printed() {
     follow(first);
     assert_eq!(counted(), 76_065);
     let empty = count("select count(*) as n from tokens.transfers where amount = 0");
+    let (fix, review) = fix.split_once("## Review in a stage").unwrap();
     follow(fix);
     assert!(empty > 0 && counted() == 76_065 - empty);
+    let (review, undo) = review.split_once("### Undo it").unwrap();
+    follow(review);
+    assert!(counted() < 76_065 - empty);
+    follow(undo);
+    assert_eq!(counted(), 76_065 - empty);
     up.expect("the page starts a cluster").stop(Signal::TERM).exits(0);
 }
 
@@ -158,7 +164,7 @@ fn walk_through(shell: &Shell, up: impl FnMut(&str)) {
 }
 
 /// What a script prints. It has no cloud credentials to fall back on.
-fn run_python(shell: &Shell, script: &str) -> String {
+pub fn run_python(shell: &Shell, script: &str) -> String {
     let mut command = python_script(script);
     command.current_dir(shell.path("")).env_clear();
     command.env("HOME", shell.path("")).env("AWS_EC2_METADATA_DISABLED", "true");

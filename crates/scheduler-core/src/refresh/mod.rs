@@ -8,6 +8,7 @@
 //! The whole machine is one record. A run's ID follows from its pass, and is recorded before the run is
 //! submitted. So a takeover neither loses a run nor starts one twice.
 
+mod apply_status;
 mod captured_names;
 mod flow;
 mod origins;
@@ -15,6 +16,7 @@ mod pass;
 pub mod project;
 mod rebinding;
 mod recipe;
+mod stage;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -157,7 +159,8 @@ impl Refresh {
 
     /// It starts nothing more, and needs no plan.
     pub fn is_stopping(&self) -> bool {
-        self.is_cancelled || self.status.error.is_some()
+        (self.is_cancelled || self.status.error.is_some())
+            && self.switching().is_none_or(|it| !it.is_asked)
     }
 
     /// The runs that [`Self::observe`] has yet to see the end of.
@@ -190,8 +193,7 @@ impl Refresh {
         }
         let (gives_way, is_model) = (begun.gives_way, begun.is_model);
         if is_over && is_model {
-            // It may have read later imports, which every table is to catch up with.
-            self.runs.iter_mut().for_each(|it| it.round = None);
+            self.note_end_of_model(status);
         }
         self.status.progress.tables.iter_mut().for_each(|it| count(it, &self.runs));
         if is_over {
@@ -276,7 +278,9 @@ impl Refresh {
         let any = |state| tables.iter().any(|it| it.state == state);
         if !any(TableState::Waiting) && self.awaited().is_empty() {
             if !any(TableState::Blocked) {
-                self.end(RunState::Done, now);
+                if !self.ask_to_switch() {
+                    self.end(RunState::Done, now);
+                }
             } else if is_behind && !std::mem::replace(&mut self.has_pinned_again, true) {
                 // A guard may object only to what an import has gained since it was pinned.
                 imports.clear();

@@ -6,9 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rebundle_model::api::apply::{ApplyStatus, ModelChange, ModelState, ModelStatus};
-use rebundle_model::api::refresh::{RefreshStatus, TableRefresh, TableState};
+use rebundle_model::api::apply::ModelChange;
+use rebundle_model::api::refresh::{TableRefresh, TableState};
 use rebundle_model::api::runs::{FunctionRun, RunState, RunStatus};
+use rebundle_model::api::stages::Comparison;
 use rebundle_model::project::{Placing, Seating, Turn};
 use rebundle_model::refresh::{PlanQuestion, TablePlan};
 use rebundle_model::state::Change;
@@ -16,6 +17,7 @@ use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, UserName, list_
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::stage::Switching;
 use super::{Begun, PassEnd, Refresh, hash};
 use crate::stored;
 
@@ -25,25 +27,50 @@ pub struct Project {
     pub fingerprint: String,
     /// Its place in the order of runs. Its models have the numbers that follow.
     pub seq: RunSeq,
+    /// How many of those it has reserved.
+    pub places: u64,
     /// Inputs first.
     pub models: Vec<Model>,
     /// The catalog keeps all earlier submits off its tables.
     pub is_placed: bool,
+    /// For the publish or the restore of a stage.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub switching: Option<Switching>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Model {
+    /// This and the inputs are named as in the stage, if they are staged.
     pub table: TableName,
     pub file: String,
+    /// Against production.
     pub change: ModelChange,
+    /// It needs a run of its own.
+    pub is_due: bool,
     pub inputs: Vec<TableName>,
-    /// As its table was when `change` was judged.
+    /// As its table was when it was judged.
     pub turn: Option<Turn>,
+    pub role: Role,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// It is made in production.
+    Own,
+    Staged {
+        of: TableName,
+        production: Option<Turn>,
+    },
+    /// The apply's stage reads production's table as it is.
+    Unstaged,
+    /// No model, but the comparison of its one input with its table.
+    Diff(Comparison),
 }
 
 /// How far a model's own run has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Step<'a> {
+pub(super) enum Step<'a> {
     Due,
     Running,
     Failed(&'a Problem),
@@ -80,12 +107,12 @@ impl Refresh {
         self.project.as_ref()
     }
 
-    fn models(&self) -> impl Iterator<Item = (&Model, Step<'_>)> {
+    pub(super) fn models(&self) -> impl Iterator<Item = (&Model, Step<'_>)> {
         let begun = self.runs.iter().filter(|it| it.is_model);
         let begun = BTreeMap::from_iter(begun.map(|it| (&it.table, &it.end)));
         self.project.iter().flat_map(|it| &it.models).map(move |model| {
             let step = match begun.get(&model.table) {
-                None if model.change == ModelChange::Unchanged => Step::Made,
+                None if !model.is_due => Step::Made,
                 None => Step::Due,
                 Some(None) => Step::Running,
                 Some(Some(PassEnd::Pass(why) | PassEnd::Subject(why))) => Step::Failed(why),
@@ -99,9 +126,13 @@ impl Refresh {
         })
     }
 
+    pub fn is_unplaced(&self) -> bool {
+        self.project.as_ref().is_some_and(|it| !it.is_placed) && !self.is_stopping()
+    }
+
     /// What the catalog must be told before anything is run.
     pub fn placing(&self) -> Option<Placing> {
-        let Project { seq, models, .. } = self.project.as_ref().filter(|it| !it.is_placed)?;
+        let Project { seq, models, .. } = self.project.as_ref()?;
         let own = models.iter().filter(|it| self.question.may_write(&it.table));
         Some(Placing { seq: *seq, tables: own.map(|it| (it.table.clone(), it.turn)).collect() })
     }
@@ -110,7 +141,8 @@ impl Refresh {
     pub fn place(&mut self, moved: &[TableName]) {
         let project = self.project.as_mut().expect("only an apply is placed");
         for model in project.models.iter_mut().filter(|it| moved.contains(&it.table)) {
-            if model.change == ModelChange::Unchanged {
+            model.is_due = true;
+            if model.change == ModelChange::Unchanged && model.role == Role::Own {
                 model.change = ModelChange::Changed;
             }
         }
@@ -127,6 +159,7 @@ impl Refresh {
             )
         };
         let named = self.models().flat_map(|(model, step)| match step {
+            Step::Made if matches!(model.role, Role::Unstaged | Role::Diff(_)) => &[],
             Step::Made => std::slice::from_ref(&model.table),
             Step::Due | Step::Running => &model.inputs,
             Step::Failed(_) | Step::Superseded { .. } => &[],
@@ -142,12 +175,13 @@ impl Refresh {
     /// Puts the models that are not made in the place of their tables' recipes. Those that are due are `busy`.
     pub(super) fn with_models(
         &self,
-        planned: Vec<TablePlan>,
+        mut planned: Vec<TablePlan>,
         busy: &mut BTreeSet<TableName>,
     ) -> Vec<TablePlan> {
         if self.project.is_none() {
             return planned;
         }
+        planned.iter_mut().for_each(|it| self.leave_production(it));
         let mut left = BTreeMap::from_iter(planned.into_iter().map(|it| (it.name.clone(), it)));
         for (Model { table, inputs, .. }, step) in self.models() {
             let (inputs, work) = match step {
@@ -211,47 +245,10 @@ impl Refresh {
         }
     }
 
-    /// None unless it is an apply. `status` is its own, or one that knows better how it has ended.
-    pub fn apply_status(&self, status: RefreshStatus) -> Option<ApplyStatus> {
-        self.project.as_ref()?;
-        let RefreshStatus { run, state, user, submitted_at, ended_at, error, progress, .. } =
-            status;
-        let mut seen = BTreeMap::from_iter(progress.tables.iter().map(|it| (&it.table, it)));
-        let blocked = seen.values().filter(|it| it.state == TableState::Blocked);
-        let blocked = BTreeSet::from_iter(blocked.map(|it| &it.table));
-        let tables = self.models().map(|(Model { table, file, change, inputs, .. }, step)| {
-            let own = seen.remove(table);
-            let state = match (step, own.map(|it| it.state)) {
-                (Step::Superseded { .. }, _) => ModelState::Superseded,
-                (Step::Failed(_), _) => ModelState::Failed,
-                (_, Some(TableState::Blocked)) if inputs.iter().any(|it| blocked.contains(it)) => {
-                    ModelState::Blocked
-                }
-                (_, Some(TableState::Blocked)) => ModelState::Failed,
-                (_, Some(TableState::Running)) => ModelState::Running,
-                (_, Some(TableState::Fresh)) => ModelState::Done,
-                (_, Some(TableState::Waiting) | None) => ModelState::Waiting,
-            };
-            let mut counted = TableRefresh::waiting(table.clone());
-            super::count(&mut counted, &self.runs);
-            ModelStatus {
-                table: table.clone(),
-                file: file.clone(),
-                change: *change,
-                state,
-                bundles: counted.bundles,
-                error: match step {
-                    Step::Failed(why) => Some(why.clone()),
-                    _ => own.and_then(|it| it.blocked_by.clone()),
-                },
-                inputs: inputs.clone(),
-                runs: counted.runs,
-            }
-        });
-        let tables = tables.collect();
-        let others =
-            progress.tables.iter().filter(|it| seen.contains_key(&it.table)).cloned().collect();
-        Some(ApplyStatus { run, state, user, submitted_at, ended_at, error, tables, others })
+    /// The staged table that this one of production is to be compared with, if its run is a diff.
+    pub fn compared_with(&self, table: &TableName) -> Option<&TableName> {
+        let mut own = self.project.iter().flat_map(|it| &it.models).filter(|it| it.table == *table);
+        own.find(|it| matches!(it.role, Role::Diff(_)))?.inputs.first()
     }
 
     pub(super) fn forget_functions(&self) -> impl Iterator<Item = Change> {

@@ -42,6 +42,11 @@ impl Recipe {
         &self.spec.columns
     }
 
+    /// Those of them that only stamp `now()`.
+    pub fn stamps(&self) -> &[String] {
+        &self.spec.stamps
+    }
+
     /// As they were when it was run.
     pub fn sources(&self) -> impl Iterator<Item = &TablePin> {
         self.spec.sources.iter().chain(&self.spec.whole)

@@ -9,6 +9,7 @@ use rebundle_catalog_core::applies::unreserved;
 use rebundle_model::api::apply::{ApplyRequest, ApplyStatus, DryApply};
 use rebundle_model::api::refresh::WaitQuery;
 use rebundle_model::api::reservations::SubmitQuery;
+use rebundle_model::api::stages::SwitchRequest;
 use rebundle_model::project::Places;
 use rebundle_model::{Problem, RunId};
 use rebundle_node::Caller;
@@ -29,6 +30,7 @@ pub fn routes() -> OpenApiRouter<Arc<App>> {
     OpenApiRouter::new()
         .routes(routes!(apply, apply_status))
         .routes(routes!(dry_apply))
+        .routes(routes!(switch))
         .layer(body_limit("a project", MAX_PROJECT_BYTES))
 }
 
@@ -58,6 +60,27 @@ async fn apply(
         begin.await
     });
     begun.await.map_err(stopping)??;
+    Ok(Json(status(&app, &run, Duration::ZERO, &headers).await?))
+}
+
+/// Publish or restore a stage, or attach to that switch
+///
+/// Safe to repeat. `seq` is that of a reservation. It is shown, listed and cancelled as an apply is.
+#[utoipa::path(put, path = "/api/v1/switches/{run}", tag = "applies", request_body = SwitchRequest,
+    params(("run" = RunId, Path), SubmitQuery),
+    responses((status = OK, body = ApplyStatus), (status = "default", body = Problem)))]
+async fn switch(
+    app: Shared,
+    (caller, bearer): (Caller, Bearer),
+    headers: HeaderMap,
+    Path(run): Path<RunId>,
+    Query(SubmitQuery { seq }): Query<SubmitQuery>,
+    Json(request): Json<SwitchRequest>,
+) -> ApiResult<ApplyStatus> {
+    let seq = seq.ok_or_else(|| unreserved(&run, 0))?;
+    let places = Places { apply: run.clone(), user: caller.name(), seq, models: 0 };
+    let begin = app.refreshes.clone().switch(places, (bearer, question_of(caller)), request);
+    tokio::spawn(begin).await.map_err(stopping)??;
     Ok(Json(status(&app, &run, Duration::ZERO, &headers).await?))
 }
 

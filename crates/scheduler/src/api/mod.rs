@@ -41,8 +41,10 @@ use crate::web::sessions::{self, SessionEnd, Sessions};
 use crate::web::sign_outs::{KeptSignOuts, SignOuts};
 
 /// The catalog's part of the users' API, which is passed on so that users need one address.
-const CATALOG_COLLECTIONS: [&str; 15] = [
+const CATALOG_COLLECTIONS: [&str; 17] = [
     "tables",
+    "pins",
+    "stages",
     "lineage",
     "forks",
     "versions",

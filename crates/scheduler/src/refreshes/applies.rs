@@ -4,18 +4,19 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use rebundle_model::api::apply::ApplyRequest;
-use rebundle_model::api::refresh::RefreshRequest;
 use rebundle_model::api::runs::FunctionRun;
-use rebundle_model::project::{Places, Seating};
+use rebundle_model::project::{Places, Seating, Stage};
 use rebundle_model::refresh::PlanQuestion;
-use rebundle_model::{Problem, ProblemKind};
+use rebundle_model::{Problem, ProblemKind, TableName};
 use rebundle_node::now;
 use rebundle_node::users::Bearer;
 use rebundle_scheduler_core::refresh::Refresh;
 use rebundle_scheduler_core::refresh::project::{self, Project};
+use serde::Serialize;
 use sha2::{Digest, Sha256};
+use tokio::time::sleep;
 
-use super::{Machine, Refreshes, SUBMITS_AT_ONCE, name_the_command};
+use super::{Machine, ROUND, Refreshes, SUBMITS_AT_ONCE, name_the_command};
 use crate::BindChecks;
 use crate::submit::Started;
 
@@ -30,42 +31,97 @@ impl Refreshes {
     ) -> Result<(), Problem> {
         let (Places { apply: id, user, seq, .. }, submitter) = (&places, self.submitter.clone());
         let _turn = submitter.turns().take(id).await;
-        let json = serde_json::to_vec(&request).expect("its maps have text keys");
-        let fingerprint = const_hex::encode(Sha256::digest(json));
+        let fingerprint = fingerprint(&request);
         let is_same =
             |known: &Refresh| known.project().is_some_and(|it| it.fingerprint == fingerprint);
         if self.known(id, user, is_same).await?.is_none() {
             submitter.require_places(&places).await?;
             let may_write = |it: &_| question.may_write(it);
             let survey = submitter.survey(user, &request, &may_write, bind_checks);
-            let (models, functions) = survey.await?.into_models();
+            let (models, functions) = survey.await?.models();
             bearer.caller().await?;
-            let _accepting = self.accepting.take(id).await;
-            submitter.require_places(&places).await?;
-            question.request =
-                RefreshRequest { allow_shrink: request.allow_shrink, ..question.request };
-            (question.at, question.after) = (now().wall, Some(*seq));
-            let project = Project { fingerprint, seq: *seq, models, is_placed: false };
-            let refresh = Refresh::of_project(id.clone(), user.clone(), question, project);
-            let functions = functions.iter().map(|it| project::save_function(id, it));
-            self.state.commit(functions.chain(refresh.save()).collect()).await?;
-            tracing::info!(run = %id, %user, "accepted an apply");
-            self.drive(refresh);
+            (question.request.allow_shrink, question.stage) = (request.allow_shrink, request.stage);
+            let (seq, is_placed, switching) = (*seq, false, None);
+            let project =
+                Project { fingerprint, seq, places: places.models, models, is_placed, switching };
+            self.record(&places, question, project, functions).await?;
         }
         if let Some(mut changes) = self.machine(id).map(|it| it.durable.subscribe()) {
-            drop(changes.wait_for(|it| it.placing().is_none() || it.is_stopping()).await);
+            drop(changes.wait_for(|it| !it.is_unplaced()).await);
         }
+        Ok(())
+    }
+
+    /// Unless it has been withdrawn.
+    pub(super) async fn record(
+        self: &Arc<Self>,
+        places: &Places,
+        mut question: PlanQuestion,
+        project: Project,
+        functions: Vec<FunctionRun>,
+    ) -> Result<(), Problem> {
+        let Places { apply: id, user, seq, .. } = places;
+        let _accepting = self.accepting.take(id).await;
+        self.submitter.require_places(places).await?;
+        (question.at, question.after) = (now().wall, Some(*seq));
+        let refresh = Refresh::of_project(id.clone(), user.clone(), question, project);
+        let functions = functions.iter().map(|it| project::save_function(id, it));
+        self.state.commit(functions.chain(refresh.save()).collect()).await?;
+        tracing::info!(run = %id, %user, "accepted an apply");
+        self.drive(refresh);
         Ok(())
     }
 
     /// It is recorded first, so that it cannot supersede an earlier apply and then be lost itself.
     pub(super) async fn place(&self, machine: &Machine) -> Result<(), Problem> {
-        let refresh = machine.durable.borrow().clone();
-        let Some(placing) = refresh.placing().filter(|_| !refresh.is_stopping()) else {
-            return Ok(());
+        while machine.durable.borrow().is_unplaced() {
+            let refresh = machine.durable.borrow().clone();
+            let placed = async {
+                if let Some(switching) = refresh.switching() {
+                    match self.submitter.ask_about_stage("rest", &switching.switch).await? {
+                        Some(versions) => {
+                            self.change(machine, |it| it.place_switch(versions)).await?
+                        }
+                        None => sleep(ROUND).await,
+                    }
+                    return Ok(());
+                }
+                let moved = match refresh.stage_placing() {
+                    Some(placing) => {
+                        self.stop_earlier(&placing.stage).await?;
+                        self.submitter.ask_about_stage("place", &placing).await?
+                    }
+                    None => {
+                        self.submitter.place(&refresh.placing().expect("it is an apply")).await?
+                    }
+                };
+                self.change(machine, |it| it.place(&moved)).await
+            };
+            if let Err(problem) = placed.await {
+                self.change(machine, |it| it.refuse_place(problem)).await??;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whatever was sent to a stage before its new apply would only hold the tables that this drops.
+    async fn stop_earlier(&self, Stage { name, apply, seq, .. }: &Stage) -> Result<(), Problem> {
+        let is_earlier = |it: &Refresh| {
+            it.stage() == Some(name)
+                && it.project().is_some_and(|it| it.seq < *seq)
+                && it.switching().is_none_or(|it| !it.is_asked)
         };
-        let moved = self.submitter.place(&placing).await?;
-        self.change(machine, |it| it.place(&moved)).await
+        for id in self.others(is_earlier) {
+            if let Some(machine) = self.machine(&id) {
+                let problem = Problem::conflict(format!(
+                    "the later apply `{apply}` has taken over the stage `{name}`"
+                ))
+                .hint(format!("`rebundle wait {apply}` follows it"));
+                self.change(&machine, |it| it.refuse_place(problem)).await??;
+            }
+            self.until_ended(&id).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn start_models(
@@ -80,6 +136,10 @@ impl Refreshes {
                 return None;
             }
             let start = async {
+                let staged = machine.durable.borrow().compared_with(&seating.table).cloned();
+                if let Some(staged) = staged {
+                    return self.start_comparison(machine, &seating, &staged).await;
+                }
                 let key = project::function_key(apply, &seating.table);
                 let stored = self.state.get(&key).await?.unwrap_or_default();
                 let request: FunctionRun = serde_json::from_slice(&stored)
@@ -101,6 +161,27 @@ impl Refreshes {
         };
         self.change(machine, note).await
     }
+
+    async fn start_comparison(
+        &self,
+        machine: &Machine,
+        seating: &Seating,
+        staged: &TableName,
+    ) -> Result<Started, Problem> {
+        let (known, diff) = self.submitter.plan_comparison(&seating.table, staged).await?;
+        self.change(machine, |it| {
+            it.compare((&seating.run, &seating.table), known, diff.is_none())
+        })
+        .await?;
+        if let Some(diff) = diff {
+            self.submitter.start_comparison(seating, diff).await?;
+        }
+        Ok(Started::Accepted)
+    }
+}
+
+pub(super) fn fingerprint(request: &impl Serialize) -> String {
+    const_hex::encode(Sha256::digest(serde_json::to_vec(request).expect("its maps have text keys")))
 }
 
 impl Machine {

@@ -68,7 +68,8 @@ pub struct Submitter {
     turns: Turns<RunId>,
     /// From the comparison of a run's unique hashes until it is accepted.
     keyed_tables: Turns<TableName>,
-    /// The target of each submit whose check has had to start again.
+    /// The target of each submit whose check has had to start again, and each table that a stage is
+    /// about to replace.
     overtaken: Mutex<Vec<Weak<TableName>>>,
 }
 

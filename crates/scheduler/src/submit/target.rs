@@ -53,6 +53,14 @@ impl Targets {
         self.catalogs.ask(path, question, &self.token).await
     }
 
+    pub async fn ask_at_length<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        question: &impl Serialize,
+    ) -> Result<T, Problem> {
+        self.catalogs.ask_about_hashes(path, question, &self.token).await
+    }
+
     /// Whether each hash lies in one block. Refused if one would tie rows of two bundles.
     pub async fn check_hashes(&self, question: &HashQuestion) -> Result<bool, Problem> {
         self.catalogs.ask_about_hashes(HASHES_PATH, question, &self.token).await

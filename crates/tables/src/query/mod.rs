@@ -40,9 +40,10 @@ pub async fn query(
 ) -> anyhow::Result<Answer> {
     let select = Select::parse(sql)?;
     let mut tables = BTreeMap::new();
-    for name in select.tables() {
-        let pin = client.pin(&name).await?;
-        let columns = pin.columns.clone();
+    let names = select.tables();
+    let pins = if names.is_empty() { Vec::new() } else { client.pins(&names).await? };
+    for pin in pins {
+        let (name, columns) = (pin.name.clone(), pin.columns.clone());
         let rows = Arc::new(WholeTable::new(client.clone(), pin)?);
         tables.insert(name, Table { rows, columns });
     }

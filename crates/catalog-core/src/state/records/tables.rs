@@ -50,6 +50,9 @@ pub struct Target {
     /// The undos that have left bundles absent, each with their span.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cleared: Vec<(RunSeq, BlockRange)>,
+    /// The stage that last published it, whose name tags that version for Iceberg's readers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub published_as: Option<(rebundle_model::StageName, TableVersion)>,
 }
 
 /// What a table kept when another was published over it.

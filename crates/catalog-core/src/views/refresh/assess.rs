@@ -65,10 +65,13 @@ impl<'a> Assessor<'a> {
         }
         let sources =
             Sources::at(records, imports.values().map(|it| (it.id, it.version)).collect());
+        let is_outside =
+            |it: &&Node| question.stage.as_ref().is_some_and(|own| !own.holds(&it.table.name));
+        let outside = graph.nodes.iter().filter(is_outside);
         Ok(Self {
             records,
             at: question.at,
-            served: question.served.clone(),
+            served: question.served.iter().copied().chain(outside.map(|it| it.table.id)).collect(),
             imports,
             sources,
             held,

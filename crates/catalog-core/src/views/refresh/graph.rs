@@ -14,8 +14,9 @@ use crate::lineage::recipes::{self, Recipes, Unknown, onwards};
 use crate::state::marks::Input;
 use crate::state::provenance::Provenance;
 use crate::state::records::{Table, TableKind};
+use crate::state::store::Typed;
 use crate::state::writers::Recipe;
-use crate::state::{load, succession, summaries};
+use crate::state::{keys, load, succession, summaries};
 use crate::{Records, Result};
 
 pub(super) struct Graph {
@@ -53,7 +54,13 @@ impl Graph {
             request.tables.iter().map(|it| load::table(records, it)).try_collect()?;
         let (mut others, mut left_out) = (BTreeMap::new(), Vec::new());
         if request.downstream {
-            for table in load::tables(records)?.into_iter().filter(is_target) {
+            // A pull request that breaks must not fail the daily job.
+            let mut stages = records.all(keys::stages())?;
+            stages.retain(|it| it.published_until.is_none());
+            let is_staged = |table: &Table| stages.iter().any(|it| it.name.holds(&table.name));
+            for table in
+                load::tables(records)?.into_iter().filter(|it| is_target(it) && !is_staged(it))
+            {
                 others.insert(table.id, Node::load(records, table, using)?);
             }
             // It finds the cycles.

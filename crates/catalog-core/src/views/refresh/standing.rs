@@ -22,9 +22,16 @@ pub fn standings(records: &dyn Records, names: &[TableName]) -> Result<Vec<Stand
     let request = RefreshRequest { tables, ..RefreshRequest::default() };
     let graph = Graph::load(records, &PlanQuestion { request, ..PlanQuestion::default() })?;
     let standing = |table: &Table, making| {
-        let bundles = coverage::of(records, table)?.blocks.bundles();
+        let blocks = coverage::of(records, table)?.blocks;
         let (rows, bytes) = (table.totals.rows, table.totals.bytes);
-        Ok(Standing { pin: table.pin(), rows, bytes, bundles, making })
+        Ok(Standing {
+            pin: table.pin(),
+            rows,
+            bytes,
+            bundles: blocks.bundles(),
+            end: blocks.end(),
+            making,
+        })
     };
     let imports = named.iter().chain(graph.nodes.iter().flat_map(Node::imports));
     let imports = imports.filter(|it| applies::turn(it).is_none()).unique_by(|it| it.id);
@@ -57,8 +64,14 @@ fn plain_runs(node: &Node) -> Option<Vec<RunId>> {
     let each = recipes.bundles.keys().map(|recipe| {
         let &[run] = &recipe[..] else { return None };
         let mut inputs = history.recipe(run).tables();
-        let reads_as_written =
-            inputs.all(|it| node.source(it).is_some_and(|now| now.name == it.name));
+        let reads_as_written = inputs.all(|it| {
+            node.source(it).is_some_and(|now| {
+                now.name == it.name
+                    || it.is_staged
+                        && now.id == it.id
+                        && now.name.namespace() == node.table.name.namespace()
+            })
+        });
         (reads_as_written && !recipes.unfinished.contains(&run))
             .then(|| history.get(run).run.clone())
     });

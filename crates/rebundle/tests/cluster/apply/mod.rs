@@ -2,6 +2,7 @@
 
 mod faults;
 mod order;
+mod stages;
 
 use std::fs;
 

@@ -267,6 +267,12 @@ assert cluster.apply('p', select=['a'], param={'by': 1})['tables'][0]['bundles']
 raises(rebundle.Refused, 'a.sql', cluster.apply, 'p')
 open('p/b.sql', 'w').write('-- rebundle: --check \"n < 0\"\\nselect * from a')
 failure = raises(rebundle.ApplyFailed, 'b.sql', cluster.apply, 'p', param={'by': 1})
-assert [it['state'] for it in failure.apply['tables']] == ['done', 'failed']";
+assert [it['state'] for it in failure.apply['tables']] == ['done', 'failed']
+os.remove('p/b.sql')
+assert cluster.apply('p', param={'by': 2}, stage='pr', diff=True)['tables'][0]['added'] == 19
+cluster.publish_stage('pr')
+assert [it['state'] for it in cluster.stages()] == ['published']
+cluster.restore_stage('pr')
+assert cluster.drop_stage('pr')['tables'] == ['a']";
     passes(&cluster, script);
 }

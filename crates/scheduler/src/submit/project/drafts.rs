@@ -1,6 +1,6 @@
 //! Finds what each model reads and uses, and whether its function is that of its table's recipes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use futures::{StreamExt, stream};
 use itertools::Itertools;
@@ -32,16 +32,16 @@ pub struct Draft {
 }
 
 impl Submitter {
-    /// One for each model, or its fault.
+    /// One for each of the request's `models`, against that table, or its fault.
     pub(super) async fn drafts(
         &self,
         user: &UserName,
         request: &ApplyRequest,
-        standings: &BTreeMap<TableName, Standing>,
+        models: Vec<(&Model, Option<&Standing>)>,
         bind_checks: BindChecks,
     ) -> Result<Vec<Result<Draft, Problem>>, Problem> {
-        let begun = request.models.iter().map(|model| {
-            self.begin_draft(user, (request, model), standings.get(&model.run.into), bind_checks)
+        let begun = models.into_iter().map(|(model, standing)| {
+            self.begin_draft(user, (request, model), standing, bind_checks)
         });
         let begun =
             stream::iter(begun.collect_vec()).buffered(CHECKS_AT_ONCE).collect::<Vec<_>>().await;

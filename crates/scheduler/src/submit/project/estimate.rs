@@ -11,22 +11,34 @@ use rebundle_model::{BundleSet, Problem, TableName, UserName};
 use rebundle_node::now;
 
 use super::super::Submitter;
+use super::staging::Place;
 use super::{CHECKS_AT_ONCE, Judged, Survey};
 
 impl Submitter {
     pub async fn estimate(&self, user: &UserName, survey: &Survey) -> Result<DryApply, Problem> {
-        let Survey { models, standings } = survey;
-        let unchanged = models.iter().filter(|it| it.change == ModelChange::Unchanged);
-        let tables = unchanged.map(|it| it.draft.run.into.clone()).collect();
+        let Survey { models, standings, stage, .. } = survey;
+        let refreshed =
+            models.iter().filter_map(|Judged { draft, change, place, .. }| match stage {
+                Some(_) => {
+                    survey.staged_as(&draft.run.into, *place).filter(|_| *place == Place::Kept)
+                }
+                None => (*change == ModelChange::Unchanged).then(|| draft.run.into.clone()),
+            });
+        let tables = refreshed.collect();
         let request = RefreshRequest { tables, ..RefreshRequest::default() };
         let plan = self
-            .plan_refresh(&PlanQuestion { request, at: now().wall, ..Default::default() })
+            .plan_refresh(&PlanQuestion {
+                request,
+                at: now().wall,
+                stage: stage.clone(),
+                ..Default::default()
+            })
             .await?;
         let stale = BTreeMap::from_iter(plan.tables.iter().map(|it| (&it.name, it.stale)));
 
         // A sample knows which columns are read. It fails where an input is not yet what it will be.
-        let samples = models.iter().map(|Judged { draft, change, .. }| async move {
-            let is_run = *change != ModelChange::Unchanged;
+        let samples = models.iter().map(|Judged { draft, change, place, .. }| async move {
+            let is_run = *change != ModelChange::Unchanged && *place != Place::Kept;
             if is_run { self.dry_run(user, &draft.run).await.ok() } else { None }
         });
         let samples: Vec<_> =
@@ -36,10 +48,13 @@ impl Submitter {
         let mut future = BTreeMap::<&TableName, (BundleSet, bool)>::new();
         future.extend(standings.iter().map(|(name, it)| (name, (it.bundles.clone(), false))));
         let mut tables = Vec::new();
-        for (Judged { file, draft, change }, sample) in models.iter().zip(samples) {
+        for (Judged { file, draft, change, place }, sample) in models.iter().zip(samples) {
             let (table, inputs) = (&draft.run.into, &draft.inputs);
-            let is_remade =
-                *change != ModelChange::Unchanged || inputs.iter().any(|it| future[it].1);
+            let is_remade = match stage {
+                Some(_) => *place == Place::Built,
+                None => *change != ModelChange::Unchanged || inputs.iter().any(|it| future[it].1),
+            };
+            let staged_as = survey.staged_as(table, *place);
             let has_blocks =
                 |it: &&TableName| standings.get(*it).is_none_or(|it| !it.pin.is_lookup());
             let read = inputs.iter().filter(has_blocks).map(|it| future[it].0.clone());
@@ -50,8 +65,11 @@ impl Submitter {
                 }
                 (None, _) => BundleSet::default(),
             };
-            let bundles =
-                if is_remade { all.len().max(1) } else { stale.get(table).copied().unwrap_or(0) };
+            let bundles = if is_remade {
+                all.len().max(1)
+            } else {
+                stale.get(staged_as.as_ref().unwrap_or(table)).copied().unwrap_or(0)
+            };
             let share = (bundles as f64 / all.len().max(1) as f64).min(1.0);
             let bytes = inputs.iter().map(|it| Some(standings.get(it)?.bytes)).sum::<Option<u64>>();
             tables.push(DryModel {
@@ -62,6 +80,7 @@ impl Submitter {
                 bytes_to_read: (sample.map(|it| it.bytes_to_read))
                     .or(bytes.map(|it| (it as f64 * share) as u64)),
                 slot_ms: draft.recipes.last().and_then(|it| it.slot_ms(bundles)),
+                staged_as,
             });
             future.insert(table, (all, is_remade));
         }

@@ -23,6 +23,8 @@ use uuid::Uuid;
 
 use super::super::{Submitter, sample, stages, target_columns, until_current, whole};
 use super::drafts::Draft;
+use super::staging::Place;
+use super::unless_passing;
 
 /// A table as it will be once the apply is done.
 #[derive(Clone)]
@@ -33,11 +35,17 @@ pub struct Future {
     pub rows: u64,
     /// It has those columns already, so its files can be sampled.
     pub is_there: bool,
+    pub place: Place,
 }
 
 impl Future {
     pub fn of(standing: &Standing) -> Self {
-        Self { pin: Some(standing.pin.clone()), rows: standing.rows, is_there: true }
+        Self {
+            pin: Some(standing.pin.clone()),
+            rows: standing.rows,
+            is_there: true,
+            place: Place::Production,
+        }
     }
 }
 
@@ -59,7 +67,7 @@ impl Submitter {
         let change = if standing.is_some() { ModelChange::Changed } else { ModelChange::New };
         let rows = standing
             .map_or_else(|| inputs.iter().map(|it| it.rows).max().unwrap_or(0), |it| it.rows);
-        let unknown = Future { pin: None, rows, is_there: false };
+        let unknown = Future { pin: None, rows, is_there: false, place: Place::Production };
         let Some(pins) = inputs.iter().map(|it| it.pin.clone()).collect::<Option<Vec<_>>>() else {
             return Ok((change, unknown));
         };
@@ -93,7 +101,7 @@ impl Submitter {
             };
             return Ok((change, Future { pin: Some(pin), ..unknown }));
         };
-        let in_place = |problem: Problem| problem.hint(way_to_replace(run));
+        let in_place = |problem: Problem| problem.hint(WAY_TO_REPLACE);
         columns::same_block_column(into, &standing.pin.block_column, &block_column)
             .map_err(in_place)?;
         let added = columns::added(into, &present, &checked.columns, true).map_err(in_place)?;
@@ -112,10 +120,23 @@ impl Submitter {
             ..standing.pin.clone()
         };
         let is_there = shape(&pin) == shape(&standing.pin);
-        Ok((
-            change,
-            Future { pin: Some(if is_there { standing.pin.clone() } else { pin }), rows, is_there },
-        ))
+        let pin = Some(if is_there { standing.pin.clone() } else { pin });
+        Ok((change, Future { pin, is_there, ..unknown }))
+    }
+
+    /// For a stage, to which a model that could not be run in this table is just a changed one.
+    pub(super) async fn is_unchanged(
+        &self,
+        user: &UserName,
+        draft: &Draft,
+        standing: &Standing,
+        inputs: &[Future],
+    ) -> Result<bool, Problem> {
+        if !standing.making.as_ref().is_some_and(|it| matches(draft, standing, it)) {
+            return Ok(false);
+        }
+        let verdict = unless_passing(self.judge(user, draft, Some(standing), inputs).await)?;
+        Ok(verdict.is_ok_and(|it| it.0 == ModelChange::Unchanged))
     }
 
     /// The guards, for a model that reads only imports. No other can meet them before its turn.
@@ -256,12 +277,11 @@ fn refuse_fewer_blocks(
         held => format!("its blocks {}", list_ranges(held.ranges())),
     };
     Err(Problem::invalid(format!("`--blocks` leaves `{}` without {blocks}", run.into))
-        .hint(way_to_replace(run)))
+        .hint(WAY_TO_REPLACE))
 }
 
-fn way_to_replace(run: &FunctionRun) -> String {
-    format!("that takes a new table: `rebundle drop {}`, and apply again", run.into)
-}
+const WAY_TO_REPLACE: &str =
+    "that takes a new table: apply with `--stage NAME`, and then `rebundle publish --stage NAME`";
 
 fn numbered(mut all: Vec<Column>) -> Vec<Column> {
     columns::assign_ids(&mut all, &mut 0);

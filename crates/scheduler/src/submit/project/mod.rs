@@ -3,12 +3,16 @@
 //! - `drafts`: what each model reads, and whether its table has its function.
 //! - `graph`: the selection, and its order.
 //! - `foresight`: each model against the columns that its inputs will have.
+//! - `staging`: which of them belong in a stage.
 //! - `estimate`: the dry run.
+//! - `comparing`: a staged table's diff.
 
+mod comparing;
 mod drafts;
 mod estimate;
 mod foresight;
 mod graph;
+mod staging;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,41 +22,82 @@ use itertools::Itertools;
 use rebundle_model::api::apply::{ApplyRequest, Fault, MAX_MODELS, ModelChange};
 use rebundle_model::api::runs::FunctionRun;
 use rebundle_model::project::{Later, Places, Placing, Seat, Seating, Standing};
-use rebundle_model::{Problem, ProblemKind, TableName, UserName};
-use rebundle_node::link::{PLACES_PATH, PLACINGS_PATH, SEATS_PATH, STANDINGS_PATH};
+use rebundle_model::{Problem, ProblemKind, StageName, TableName, UserName};
+use rebundle_node::link::{PLACES_PATH, PLACINGS_PATH, SEATS_PATH, STAGES_PATH, STANDINGS_PATH};
 use rebundle_node::now;
-use rebundle_scheduler_core::refresh::{lasts, project};
+use rebundle_scheduler_core::refresh::lasts;
+use rebundle_scheduler_core::refresh::project::{Model, Role};
 use rebundle_scheduler_core::{Command, Submission, Submitted};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use self::drafts::Draft;
 use self::foresight::Future;
 use self::graph::Graph;
+use self::staging::{Place, Staging};
 use super::{Submitter, until_current};
 use crate::BindChecks;
 
 /// A few more than the checker takes of one user.
 const CHECKS_AT_ONCE: usize = 16;
 
+type Standings = BTreeMap<TableName, Standing>;
+
 pub struct Survey {
     /// Those that are selected, inputs first.
     models: Vec<Judged>,
-    standings: BTreeMap<TableName, Standing>,
+    standings: Standings,
+    stage: Option<StageName>,
+    diff: bool,
 }
 
 struct Judged {
     file: String,
     draft: Draft,
     change: ModelChange,
+    place: Place,
 }
 
 impl Survey {
-    pub fn into_models(self) -> (Vec<project::Model>, Vec<FunctionRun>) {
-        let each = self.models.into_iter().map(|Judged { file, draft, change }| {
-            let (table, inputs) = (draft.run.into.clone(), draft.inputs);
-            let turn = self.standings.get(&table).and_then(|it| Some(it.making.as_ref()?.turn));
-            (project::Model { table, file, change, inputs, turn }, draft.run)
-        });
-        each.unzip()
+    /// With the function of each that might be run.
+    pub fn models(&self) -> (Vec<Model>, Vec<FunctionRun>) {
+        let places =
+            BTreeMap::from_iter(self.models.iter().map(|it| (&it.draft.run.into, it.place)));
+        let named = |name: &TableName| {
+            places
+                .get(name)
+                .and_then(|it| self.staged_as(name, *it))
+                .unwrap_or_else(|| name.clone())
+        };
+        let turn = |name: &TableName| Some(self.standings.get(name)?.making.as_ref()?.turn);
+        let (mut models, mut diffs, mut functions) = (Vec::new(), Vec::new(), Vec::new());
+        for Judged { file, draft, change, place } in &self.models {
+            let (of, table) = (draft.run.into.clone(), named(&draft.run.into));
+            let (role, is_due) = match (&self.stage, place) {
+                (None, _) => (Role::Own, *change != ModelChange::Unchanged),
+                (_, Place::Production) => (Role::Unstaged, false),
+                _ => {
+                    (Role::Staged { production: turn(&of), of: of.clone() }, *place == Place::Built)
+                }
+            };
+            let (file, inputs) = (file.clone(), draft.inputs.iter().map(named).collect());
+            let model =
+                Model { file, change: *change, is_due, inputs, turn: turn(&table), role, table };
+            if self.diff && *place != Place::Production {
+                let (inputs, role) = (vec![model.table.clone()], Role::Diff(Default::default()));
+                diffs.push(Model { table: of, is_due: true, inputs, role, ..model.clone() });
+            }
+            if model.role != Role::Unstaged {
+                functions.push(FunctionRun { into: model.table.clone(), ..draft.run.clone() });
+            }
+            models.push(model);
+        }
+        models.append(&mut diffs);
+        (models, functions)
+    }
+
+    fn staged_as(&self, table: &TableName, place: Place) -> Option<TableName> {
+        self.stage.as_ref().filter(|_| place != Place::Production)?.table(table).ok()
     }
 }
 
@@ -72,11 +117,22 @@ impl Submitter {
         bind_checks: BindChecks,
     ) -> Result<Survey, Problem> {
         let mut faults = Faults::of(request)?;
-        let mut standings = BTreeMap::new();
+        let mut standings = Standings::new();
+        let mut staging = match &request.stage {
+            Some(name) => Some(
+                self.staging((user, may_write), (request, name), &mut standings, bind_checks)
+                    .await?,
+            ),
+            None if request.diff => {
+                Err(Problem::invalid("only a stage can be compared").hint("add `--stage NAME`"))?
+            }
+            None => None,
+        };
         self.add_standings(&mut standings, faults.files.keys().copied()).await?;
         let (mut drafts, mut unread) = (BTreeMap::new(), Vec::new());
+        let models = request.models.iter().map(|it| (it, standings.get(&it.run.into))).collect();
         for (model, draft) in
-            request.models.iter().zip(self.drafts(user, request, &standings, bind_checks).await?)
+            request.models.iter().zip(self.drafts(user, request, models, bind_checks).await?)
         {
             match draft {
                 Ok(draft) => drop(drafts.insert(model.run.into.clone(), draft)),
@@ -110,6 +166,9 @@ impl Submitter {
         futures.extend(known.map(|(name, it)| (name.clone(), Future::of(it))));
         let mut models = Vec::new();
         for level in levels {
+            for table in level.iter().filter(|it| !faults.files.contains_key(it)) {
+                staging.iter_mut().for_each(|it| it.pass(table, &graph));
+            }
             let mut checks = Vec::new();
             for draft in level.iter().filter_map(|it| drafts.remove(it)) {
                 let is_known =
@@ -122,7 +181,11 @@ impl Submitter {
                 } else if let Some(inputs) =
                     draft.inputs.iter().map(|it| futures.get(it).cloned()).collect()
                 {
-                    checks.push(self.check_model(user, (draft, inputs), &standings));
+                    checks.push(self.check_model(
+                        user,
+                        (draft, inputs),
+                        (staging.as_ref(), &standings),
+                    ));
                 }
             }
             let checked: Vec<_> = stream::iter(checks).buffered(CHECKS_AT_ONCE).collect().await;
@@ -130,29 +193,47 @@ impl Submitter {
                 let table = draft.run.into.clone();
                 match unless_passing(verdict)? {
                     Ok((change, future)) => {
-                        if change != ModelChange::Unchanged && !may_write(&table) {
+                        let place = future.place;
+                        if let Some(staging) =
+                            staging.as_mut().filter(|_| place != Place::Production)
+                        {
+                            staging.take(&table, &mut faults);
+                        } else if change != ModelChange::Unchanged && !may_write(&table) {
                             let message =
                                 format!("it is {change}, and `{user}` may not write `{table}`");
                             let problem = Problem::new(ProblemKind::Forbidden, message);
                             faults.add(&table, problem.hint("ask one of its writers to apply it"));
                         }
-                        models.push(Judged { file: faults.files[&table].into(), draft, change });
+                        models.push(Judged {
+                            file: faults.files[&table].into(),
+                            draft,
+                            change,
+                            place,
+                        });
                         futures.insert(table, future);
                     }
                     Err(problem) => faults.add(&table, problem),
                 }
             }
         }
-        faults.refuse().map(|()| Survey { models, standings })
+        faults.refuse().map(|()| Survey {
+            models,
+            standings,
+            stage: request.stage.clone(),
+            diff: request.diff,
+        })
     }
 
     async fn check_model(
         &self,
         user: &UserName,
         (draft, inputs): (Draft, Vec<Future>),
-        standings: &BTreeMap<TableName, Standing>,
+        (staging, standings): (Option<&Staging<'_>>, &Standings),
     ) -> (Draft, Result<(ModelChange, Future), Problem>) {
         let verdict = async {
+            if let Some(staging) = staging {
+                return self.judge_for_stage(user, (&draft, &inputs), (staging, standings)).await;
+            }
             let (change, future) =
                 self.judge(user, &draft, standings.get(&draft.run.into), &inputs).await?;
             let is_import = |name| standings.get(name).is_some_and(|it| it.making.is_none());
@@ -167,7 +248,7 @@ impl Submitter {
 
     async fn add_standings(
         &self,
-        all: &mut BTreeMap<TableName, Standing>,
+        all: &mut Standings,
         names: impl Iterator<Item = &TableName>,
     ) -> Result<(), Problem> {
         let names = names.filter(|it| !all.contains_key(it)).unique().collect_vec();
@@ -185,6 +266,24 @@ impl Submitter {
 
     pub async fn place(&self, placing: &Placing) -> Result<Vec<TableName>, Problem> {
         self.targets.ask(PLACINGS_PATH, placing).await
+    }
+
+    /// A switch may have workers read whole tables.
+    pub async fn ask_about_stage<T: DeserializeOwned>(
+        &self,
+        what: &str,
+        question: &impl Serialize,
+    ) -> Result<T, Problem> {
+        self.targets.ask_at_length(&format!("{STAGES_PATH}/{what}"), question).await
+    }
+
+    /// Has refreshes leave these `tables` alone, for as long as the answer is kept.
+    pub fn hold(&self, tables: &[TableName]) -> Vec<Arc<TableName>> {
+        let held = tables.iter().cloned().map(Arc::new).collect_vec();
+        let mut all = self.overtaken.lock();
+        all.retain(|it| it.strong_count() > 0);
+        all.extend(held.iter().map(Arc::downgrade));
+        held
     }
 
     /// Submits a model's run as its user would have, when the apply was sent.
