@@ -31,6 +31,8 @@ spec:
           env:
             - { name: REBUNDLE_TLS__CA_CERTIFICATE, value: /etc/rebundle/tls/ca.crt }
             - { name: REBUNDLE_LOG__FORMAT, value: json }
+            # An `emptyDir` shows the room of the whole node.
+            - { name: REBUNDLE_WORKER__CACHE_SIZE, value: 32GiB }
           ports:
             - { name: metrics, containerPort: 7430 }
           readinessProbe:
@@ -43,7 +45,7 @@ spec:
           # The worker counts its slots from these limits: here 8.
           resources:
             limits: { cpu: 8, memory: 8Gi }
-            # For spills. Without a request, a node that runs short of disk evicts this pod first.
+            # For spills and the cache. Without a request, a node that runs short of disk evicts this pod first.
             requests: { ephemeral-storage: 64Gi }
           securityContext:
             allowPrivilegeEscalation: false

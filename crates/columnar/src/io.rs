@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 
+use rebundle_cache::Cache;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
 
 /// The least that S3 takes.
 const MIN_PART_BYTES: usize = 5 << 20;
@@ -40,6 +40,7 @@ pub struct Limits {
 #[derive(Clone, Default)]
 pub struct Io {
     runtime: Option<Handle>,
+    pub(crate) cache: Option<Cache>,
     pool: watch::Sender<Pool>,
 }
 
@@ -116,6 +117,11 @@ impl Io {
         Self { runtime: Some(runtime), ..Self::default() }
     }
 
+    /// Scans then read through it. An inspection has none, since it asks what the store holds.
+    pub fn with_cache(self, cache: Option<Cache>) -> Self {
+        Self { cache, ..self }
+    }
+
     /// What is held beyond them is not taken back. [`Self::room`] waits for it to leave.
     pub fn set_limits(&self, limits: Limits) {
         self.pool.send_modify(|pool| pool.limits = limits);
@@ -185,6 +191,14 @@ impl Io {
         Borrower { io: self.clone(), place, read_ahead }
     }
 
+    /// Of a read that the store itself has answered.
+    pub(crate) fn note_round_trip(&self, took: Duration) {
+        self.pool.send_if_modified(|pool| {
+            pool.is_near |= took < NEAR;
+            false
+        });
+    }
+
     /// Runs a read ([`Use::Input`]) or an upload, and notes whether it was slow.
     pub(crate) async fn timed<T>(
         &self,
@@ -193,10 +207,9 @@ impl Io {
         transfer: impl Future<Output = T>,
     ) -> T {
         let allowed = SLOW_AFTER + Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND);
-        let (mut transfer, began) = (pin!(transfer), Instant::now());
+        let mut transfer = pin!(transfer);
         let in_time = tokio::time::timeout(allowed, &mut transfer).await;
         self.pool.send_if_modified(|pool| {
-            pool.is_near |= matches!(purpose, Use::Input) && began.elapsed() < NEAR;
             let speed =
                 if matches!(purpose, Use::Input) { &mut pool.reads } else { &mut pool.uploads };
             let next = match (*speed, in_time.is_ok()) {

@@ -202,7 +202,8 @@ impl Partial {
         places: BlockRange,
         io: Io,
     ) -> Result<Vec<Read>, Error> {
-        let object = Arc::new(Object { store, key, bytes, etag, counts: Arc::default() });
+        let object =
+            Arc::new(Object { store, key, bytes, etag, counts: Arc::default(), scanned: None });
         let mut file = Self { object, tail: Bytes::new(), io };
         file.tail = file.fetch(bytes.saturating_sub(TAIL_BYTES)..bytes).await?;
         let start = file.tail.last_chunk().map_or(0, |it| u64::from_be_bytes(*it));

@@ -37,6 +37,8 @@ pub struct SlotSetup {
     pub memory: u64,
     /// This slot's own folder for spills. Its parent process removes it.
     pub scratch: PathBuf,
+    /// The cache of source bytes, which the slots of a worker share.
+    pub cache: Option<PathBuf>,
     pub python: PythonSetup,
 }
 

@@ -141,6 +141,13 @@ pub struct Progress {
     pub store_wait_ms: u64,
 }
 
+/// How much longer some reads and uploads have taken than their bytes need.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreDelay {
+    pub median_ms: u64,
+    pub transfers: u32,
+}
+
 /// What a slot says about its task. The worker passes it on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Report {
@@ -157,6 +164,11 @@ pub enum Report {
     /// The store has just told the task's slot to slow down.
     Throttled {
         task: TaskId,
+    },
+    /// How the latest transfers of the task's slot have gone.
+    Transferred {
+        task: TaskId,
+        delay: StoreDelay,
     },
     /// An attempt's last word. Whatever it did not report is free to lease again.
     Ended {

@@ -1,12 +1,14 @@
-//! Says when a read is so much slower than its like that a second copy is worth sending.
+//! Says when a request is so much slower than its like that a second copy is worth sending.
 //!
-//! Copies are paid for by the requests that needed none, so a store in trouble gets few of them.
+//! Every copy is paid for: by the requests that needed none, or by answering first. So a store that
+//! is slow for all gets few of them, and one that drops connections gets as many as help.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use object_store::client::HttpResponse;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// How many of the latest reads are remembered, and how many say anything.
 const SAMPLES: usize = 64;
@@ -18,6 +20,10 @@ const LEAST_WAIT: Duration = Duration::from_millis(100);
 /// The share of requests that may be copied, and how many may be at once.
 const BUDGET: f64 = 0.05;
 const BURST: f64 = 4.0;
+/// The copy of a stalled request that moves few bytes costs this part of another.
+const SMALL_COST: f64 = 0.125;
+/// A client all of whose requests have stalled gets no answers to pay with, so time pays for one too.
+const SECONDS_PER_RESCUE: f64 = 10.0;
 
 #[derive(Debug, Default)]
 pub struct Hedging(Mutex<State>);
@@ -26,20 +32,40 @@ pub struct Hedging(Mutex<State>);
 struct State {
     /// Times to the head of the reply.
     samples: VecDeque<Duration>,
-    /// Copies that later requests have not paid for yet.
+    /// Copies of late requests that are not paid for yet, and of stalled ones.
     debt: f64,
+    rescue_debt: f64,
+    rescue_debt_at: Option<Instant>,
+    /// The latest reads that were given up half way: each one's path, and how long it had been silent.
+    given_up: VecDeque<(String, Duration)>,
+}
+
+/// The copy of a stalled request.
+#[derive(Clone, Copy)]
+pub struct Rescue {
+    cost: f64,
+}
+
+impl Rescue {
+    pub fn of(is_large: bool) -> Self {
+        Self { cost: if is_large { 1.0 } else { SMALL_COST } }
+    }
 }
 
 impl Hedging {
-    pub fn note(&self, took: Duration, reply: &HttpResponse) {
+    pub fn note(&self, took: Duration, is_read: bool, reply: &HttpResponse) {
         let mut state = self.0.lock();
-        if reply.status() == 429 || reply.status().is_server_error() {
-            state.debt = BURST;
-            return;
+        let has_failed = reply.status() == 429 || reply.status().is_server_error();
+        if !has_failed {
+            state.rescue_debt = (state.rescue_debt - BUDGET).max(0.0);
         }
-        state.debt = (state.debt - BUDGET).max(0.0);
-        state.samples.truncate(SAMPLES - 1);
-        state.samples.push_front(took);
+        if is_read && has_failed {
+            state.debt = BURST;
+        } else if is_read {
+            state.debt = (state.debt - BUDGET).max(0.0);
+            state.samples.truncate(SAMPLES - 1);
+            state.samples.push_front(took);
+        }
     }
 
     /// None if no copy should be sent early.
@@ -52,11 +78,41 @@ impl Hedging {
         Some(samples.select_nth_unstable(rank).1.mul_f64(TIMES_USUAL).max(LEAST_WAIT))
     }
 
-    /// Whether the budget allows one more copy, which is then paid for.
+    /// Whether the budget allows one more copy of a late request, which is then paid for.
     pub fn spend(&self) -> bool {
         let mut state = self.0.lock();
         let is_allowed = state.debt + 1.0 <= BURST;
         state.debt += f64::from(is_allowed);
         is_allowed
+    }
+
+    /// Likewise for a stalled one.
+    pub fn spend_on(&self, Rescue { cost }: Rescue) -> bool {
+        let (mut state, now) = (self.0.lock(), Instant::now());
+        let passed = now - state.rescue_debt_at.replace(now).unwrap_or(now);
+        let debt = (state.rescue_debt - passed.as_secs_f64() / SECONDS_PER_RESCUE).max(0.0);
+        let is_allowed = debt + cost <= BURST;
+        state.rescue_debt = if is_allowed { debt + cost } else { debt };
+        is_allowed
+    }
+
+    /// For one that has answered first.
+    pub fn refund(&self, Rescue { cost }: Rescue) {
+        let mut state = self.0.lock();
+        state.rescue_debt = (state.rescue_debt - cost).max(0.0);
+    }
+
+    pub fn note_given_up(&self, path: String, silence: Duration) {
+        let mut state = self.0.lock();
+        state.given_up.truncate(BURST as usize);
+        state.given_up.push_front((path, silence));
+    }
+
+    /// Whether this read makes up for one of the same object that was given up, by being far quicker.
+    pub fn has_gained(&self, path: &str, first_bytes_after: Duration) -> bool {
+        let given_up = &mut self.0.lock().given_up;
+        let earlier = given_up.iter().position(|(other, _)| other == path);
+        let earlier = earlier.and_then(|place| given_up.remove(place));
+        earlier.is_some_and(|(_, silence)| first_bytes_after < silence / 4)
     }
 }

@@ -13,7 +13,8 @@ use object_store::client::{HttpError, HttpErrorKind, HttpResponseBody};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::hedge::Hedging;
+use crate::delays::Transfer;
+use crate::hedge::{Hedging, Rescue};
 
 /// What AWS advises for small requests.
 const LEAST_PATIENCE: Duration = Duration::from_secs(2);
@@ -32,6 +33,8 @@ pub struct Latency(Mutex<Averages>);
 #[derive(Debug)]
 struct Averages {
     small_seconds: f64,
+    /// The longest wait for the next piece of a body. On a full line, heads are quick and bodies are not.
+    gap_seconds: f64,
     upload_seconds: f64,
     upload_bytes: f64,
 }
@@ -39,14 +42,22 @@ struct Averages {
 impl Default for Latency {
     /// Until it knows better, a prompt store and a line of 16 MB/s.
     fn default() -> Self {
-        Self(Mutex::new(Averages { small_seconds: 0.0, upload_seconds: 0.001, upload_bytes: 16e3 }))
+        Self(Mutex::new(Averages {
+            small_seconds: 0.0,
+            gap_seconds: 0.0,
+            upload_seconds: 0.001,
+            upload_bytes: 16e3,
+        }))
     }
+}
+
+fn blend(average: &mut f64, newest: f64) {
+    *average += WEIGHT * (newest - *average);
 }
 
 impl Latency {
     /// `upload` is the size of a large upload's body.
     pub fn note(&self, upload: Option<usize>, took: Duration) {
-        let blend = |average: &mut f64, newest: f64| *average += WEIGHT * (newest - *average);
         let mut usual = self.0.lock();
         match upload {
             None => blend(&mut usual.small_seconds, took.as_secs_f64()),
@@ -61,9 +72,14 @@ impl Latency {
     pub fn patience(&self, upload: Option<usize>) -> Duration {
         let usual = self.0.lock();
         let sending = upload.unwrap_or(0) as f64 * usual.upload_seconds / usual.upload_bytes;
-        let [waiting, sending] =
-            [usual.small_seconds, sending].map(|it| Duration::from_secs_f64(TIMES_USUAL * it));
+        let [waiting, sending] = [usual.small_seconds.max(usual.gap_seconds), sending]
+            .map(|it| Duration::from_secs_f64(TIMES_USUAL * it));
         waiting.max(LEAST_PATIENCE) + sending
+    }
+
+    /// No request is late before this.
+    pub fn long_gap(&self) -> Duration {
+        Duration::from_secs_f64(TIMES_USUAL * self.0.lock().gap_seconds)
     }
 }
 
@@ -84,35 +100,75 @@ pub struct WatchedBody {
     has_moved: Arc<AtomicBool>,
     /// Ends at a stall.
     watch: Option<Pin<Box<dyn Future<Output = ()> + Send + Sync>>>,
+    read: Read,
+    has_begun: bool,
+    waiting_since: Option<Instant>,
+    longest_wait: Duration,
+}
+
+/// The request whose reply is watched.
+pub struct Read {
+    pub path: String,
+    pub sent_at: Instant,
+    pub caller_resumes: bool,
+    pub transfer: Option<Transfer>,
+    pub latency: Arc<Latency>,
+    pub hedging: Arc<Hedging>,
 }
 
 impl WatchedBody {
-    pub fn new(
-        body: HttpResponseBody,
-        latency: &Latency,
-        hedging: Arc<Hedging>,
-        caller_resumes: bool,
-    ) -> Self {
+    pub fn new(body: HttpResponseBody, read: Read) -> Self {
         let (has_moved, began) = (Arc::new(AtomicBool::new(false)), Instant::now());
-        let (moved, patience) = (has_moved.clone(), latency.patience(None));
+        let (moved, latency, hedging) =
+            (has_moved.clone(), read.latency.clone(), read.hedging.clone());
+        let (path, caller_resumes) = (read.path.clone(), read.caller_resumes);
         let watch = async move {
-            let late = hedging.late_after().unwrap_or(patience);
-            let step = (late / 2).min(patience / STEPS);
+            let late = hedging.late_after().unwrap_or(latency.patience(None));
+            let step = (late / 2).min(LEAST_PATIENCE / STEPS);
             let (mut silence, mut has_begun) = (Duration::ZERO, false);
             loop {
                 sleep(step).await;
                 let moved = moved.swap(false, Relaxed);
                 (silence, has_begun) =
                     (if moved { Duration::ZERO } else { silence + step }, has_begun || moved);
-                let is_resumable = began.elapsed() < RESUMABLE_FOR || (caller_resumes && has_begun);
+                if began.elapsed() >= RESUMABLE_FOR && !(caller_resumes && has_begun) {
+                    continue;
+                }
+                if silence >= latency.patience(None) && hedging.spend_on(Rescue::of(true)) {
+                    return hedging.note_given_up(path, silence);
+                }
                 // Giving up costs more than a copy does, so it gets twice the time.
-                let is_late = silence >= 2 * late;
-                if is_resumable && (silence >= patience || (is_late && hedging.spend())) {
+                if silence >= (2 * late).max(latency.long_gap()) && hedging.spend() {
                     return;
                 }
             }
         };
-        Self { body, has_moved, watch: Some(Box::pin(watch)) }
+        let watch = Some(Box::pin(watch) as _);
+        Self {
+            body,
+            has_moved,
+            watch,
+            read,
+            has_begun: false,
+            waiting_since: None,
+            longest_wait: Duration::ZERO,
+        }
+    }
+
+    fn note_frame(&mut self, is_end: bool) {
+        self.has_moved.store(true, Relaxed);
+        let waited = self.waiting_since.take().map(|since| since.elapsed());
+        self.longest_wait = self.longest_wait.max(waited.unwrap_or_default());
+        let Read { path, sent_at, hedging, latency, transfer, .. } = &mut self.read;
+        if !std::mem::replace(&mut self.has_begun, true)
+            && hedging.has_gained(path, sent_at.elapsed())
+        {
+            hedging.refund(Rescue::of(true));
+        }
+        if is_end {
+            blend(&mut latency.0.lock().gap_seconds, self.longest_wait.as_secs_f64());
+            transfer.take().into_iter().for_each(Transfer::succeed);
+        }
     }
 }
 
@@ -124,14 +180,15 @@ impl Body for WatchedBody {
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, HttpError>>> {
-        let Self { body, has_moved, watch } = self.get_mut();
-        let frame = Pin::new(body).poll_frame(context);
-        if frame.is_ready() {
-            has_moved.store(true, Relaxed);
+        let this = self.get_mut();
+        if let Poll::Ready(frame) = Pin::new(&mut this.body).poll_frame(context) {
+            this.note_frame(frame.is_none());
+            return Poll::Ready(frame);
         }
-        let Some(watching) = watch.as_mut().filter(|_| frame.is_pending()) else { return frame };
+        this.waiting_since.get_or_insert_with(Instant::now);
+        let Some(watching) = this.watch.as_mut() else { return Poll::Pending };
         ready!(watching.as_mut().poll(context));
-        *watch = None;
+        this.watch = None;
         let stalled = HttpError::new_boxed(HttpErrorKind::Timeout, "the reply has stalled".into());
         Poll::Ready(Some(Err(stalled)))
     }

@@ -21,12 +21,13 @@ use object_store::client::{
     HttpResponseBody, HttpService, ReqwestConnector,
 };
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::delays::Transfer;
 use crate::error::{ErrorKind, is_definite, is_spoiled_in_transit};
-use crate::hedge::Hedging;
+use crate::hedge::{Hedging, Rescue};
 use crate::read::Resumed;
-use crate::stall::{Latency, WatchedBody, listen_for};
+use crate::stall::{Latency, Read, WatchedBody, listen_for};
 use crate::throttle::{Prefix, Throttle};
 
 /// A large read may take as long as it keeps moving.
@@ -38,6 +39,8 @@ const SLOWEST_UPLOAD: usize = 64 << 10;
 const LONGEST_UPLOAD: Duration = Duration::from_hours(1);
 /// How many copies of a small request may follow it, each after twice the wait.
 const SMALL_HEDGES: u32 = 3;
+/// How often a stalled request asks whether the budget has a copy for it.
+const BUDGET_POLL: Duration = Duration::from_millis(100);
 
 /// A connection keeps a buffer as large as its largest reply. So reads of more than this have a pool
 /// of their own, or each of the hundreds that small reads open would swell in its turn.
@@ -86,7 +89,7 @@ struct Transport {
     small_reads: HttpClient,
     large_reads: HttpClient,
     uploads: HttpClient,
-    latency: Latency,
+    latency: Arc<Latency>,
     hedging: Arc<Hedging>,
     /// Copies of large uploads would clog a slow line, so there is one at a time.
     upload_hedges: Semaphore,
@@ -104,6 +107,8 @@ impl HttpService for Transport {
         }
         let prefix = self.connector.prefix_of(&request);
         let sent_at = self.throttle.wait_for_turn(&prefix).await;
+        let uploaded = (request.method() == "PUT").then(|| request.body().content_length() as u64);
+        let transfer = uploaded.or(range_bytes(&request)).map(Transfer::begin);
         let mut reply = self.send_hedged(&request).await.map_err(|error| match error.kind() {
             HttpErrorKind::Connect => error,
             // This is the kind of error that the client never retries.
@@ -126,11 +131,17 @@ impl HttpService for Transport {
         self.replaces_parts_whole.store(is_known, Relaxed);
         if request.method() == "GET" && reply.headers().contains_key("etag") {
             crate::etags::mark(&mut reply);
-            let is_resumed = request.extensions().get::<Resumed>().is_some();
-            let watched =
-                |body| WatchedBody::new(body, &self.latency, self.hedging.clone(), is_resumed);
-            Ok(reply.map(|body| HttpResponseBody::new(watched(body))))
+            let read = Read {
+                path: request.uri().path().to_owned(),
+                sent_at,
+                caller_resumes: request.extensions().get::<Resumed>().is_some(),
+                transfer,
+                latency: self.latency.clone(),
+                hedging: self.hedging.clone(),
+            };
+            Ok(reply.map(|body| HttpResponseBody::new(WatchedBody::new(body, read))))
         } else {
+            transfer.into_iter().for_each(Transfer::succeed);
             Ok(reply)
         }
     }
@@ -143,7 +154,7 @@ impl Transport {
             small_reads,
             large_reads,
             uploads,
-            latency: Latency::default(),
+            latency: Arc::default(),
             hedging: Arc::default(),
             upload_hedges: Semaphore::new(1),
             throttle: Throttle::default(),
@@ -156,16 +167,32 @@ impl Transport {
         let sending = Duration::from_secs((bytes / SLOWEST_UPLOAD) as u64);
         let upload = (!sending.is_zero()).then_some(bytes);
         let mut deadline = Instant::now() + SILENCE + sending;
-        let mut copies = FuturesUnordered::from_iter([self.send(request.clone(), upload)]);
+        let send = async |rescue: Option<Rescue>| {
+            let reply = self.send(request.clone(), upload).await;
+            // The first copy that ends drops the others, so this one has gained.
+            if let Some(rescue) = rescue.filter(|_| reply.is_ok()) {
+                self.hedging.refund(rescue);
+            }
+            reply
+        };
+        let mut copies = FuturesUnordered::from_iter([send(None)]);
+        let rescue = Rescue::of(upload.is_some() || range_bytes(request) > Some(SMALL_READ_BYTES));
         let (mut hedges, mut _permit) = (0, None);
         let most_hedges = if is_of_parts(request) { 0 } else { upload.map_or(SMALL_HEDGES, |_| 1) };
         let late_after = self.hedging.late_after().filter(|_| request.method().is_safe());
+        let late_after = late_after.map(|it| it.max(self.latency.long_gap()));
         let mut late_after = late_after.filter(|it| *it < self.latency.patience(upload));
         loop {
             let stalled = async move {
                 listen_for(self.latency.patience(upload) * (1 << hedges)).await;
-                upload?;
-                self.upload_hedges.acquire().await.ok()
+                let permit = match upload {
+                    Some(_) => self.upload_hedges.acquire().await.ok(),
+                    None => None,
+                };
+                while !self.hedging.spend_on(rescue) {
+                    sleep(BUDGET_POLL).await;
+                }
+                permit
             };
             tokio::select! {
                 biased;
@@ -173,12 +200,12 @@ impl Transport {
                 () = listen_for(late_after.unwrap_or_default()), if late_after.is_some() => {
                     late_after = None;
                     if self.hedging.spend() {
-                        copies.push(self.send(request.clone(), upload));
+                        copies.push(send(None));
                         deadline += sending;
                     }
                 }
                 permit = stalled, if hedges < most_hedges => {
-                    copies.push(self.send(request.clone(), upload));
+                    copies.push(send(Some(rescue)));
                     (hedges, _permit) = (hedges + 1, permit);
                     // The two share the line.
                     deadline += sending;
@@ -214,9 +241,7 @@ impl Transport {
             reply = HttpResponse::from_parts(head, body.bytes().await?.into());
         }
         self.latency.note(upload, began.elapsed());
-        if method.is_safe() {
-            self.hedging.note(began.elapsed(), &reply);
-        }
+        self.hedging.note(began.elapsed(), method.is_safe(), &reply);
         Ok(reply)
     }
 

@@ -1,7 +1,10 @@
 //! What an operator may set.
 
+use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 use std::time::Duration;
 
+use rebundle_model::UserName;
 use rebundle_model::digest::Comparing;
 
 #[derive(Clone, Debug)]
@@ -23,12 +26,20 @@ pub struct Config {
     /// Whether runs over the same source read it together.
     pub share_scans: bool,
     pub comparing: Comparing,
+    /// Any other user has a weight of 1.
+    pub weights: BTreeMap<UserName, NonZeroU16>,
     /// In place of the bundles that one step files or seals, so that a test needs no large run.
     pub bundles_per_step: Option<usize>,
     #[cfg(feature = "sabotage")]
     pub sabotage: Option<Sabotage>,
     /// Called after each step of a run, with the place of that step, so that a test can panic there.
     pub poison: Option<fn(&rebundle_model::RunId, &'static std::panic::Location<'static>)>,
+}
+
+impl Config {
+    pub(crate) fn weight_of(&self, user: &UserName) -> u16 {
+        self.weights.get(user).map_or(1, |weight| weight.get())
+    }
 }
 
 impl Default for Config {
@@ -43,6 +54,7 @@ impl Default for Config {
             task_timeout: Duration::from_mins(10),
             max_backlog: 250_000,
             share_scans: true,
+            weights: BTreeMap::new(),
             comparing: Comparing::default(),
             bundles_per_step: None,
             #[cfg(feature = "sabotage")]

@@ -129,6 +129,7 @@ impl Scheduler {
         } else if run.inputs.is_none()
             || run.record.reviews_await_store && !run.reviews.is_empty()
             || is_recent(run.record.store_wait_at)
+            || self.scans.needed_by(run) > 0 && !self.store_has_room(run)
         {
             Some(WaitingFor::Store)
         } else if run.staging().is_some() {

@@ -33,6 +33,8 @@ struct Metrics {
     slots: Level,
     busy_slots: Level,
     waiting_tasks: Level,
+    wanted_slots: Level,
+    store_window: Level,
     rare_paths: Family<Label, Counter>,
 }
 
@@ -81,6 +83,9 @@ impl Metrics {
             "Tasks that more workers would take",
             self.waiting_tasks,
         );
+        registry.register("wanted_slots", "Slots that would have work now", self.wanted_slots);
+        let meaning = "The input that may be under way while the store is the limit, or else 0";
+        registry.register("store_window_bytes", meaning, self.store_window);
         registry.register("scheduler_rare_paths", "Unusual events, by name", self.rare_paths);
     }
 
@@ -107,6 +112,8 @@ impl Metrics {
         }
 
         self.waiting_tasks.set(core.waiting_tasks(now) as f64);
+        self.wanted_slots.set(self.busy_slots.get() + self.waiting_tasks.get());
+        self.store_window.set(core.store_window_bytes().unwrap_or(0.0));
         let mut workers = core.workers();
         // A sum of no floats is -0.
         self.busy_slots

@@ -109,6 +109,7 @@ async fn recover(settings: &Settings, state: &State) -> anyhow::Result<Scheduler
         task_timeout: limits.task_timeout,
         share_scans: limits.share_scans,
         comparing: limits.comparing,
+        weights: limits.weights.clone(),
         ..Config::default()
     };
     match Scheduler::try_recover(config, state.epoch(), now(), records).map_err(halt)? {

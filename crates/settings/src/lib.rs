@@ -13,11 +13,14 @@ pub mod pem;
 mod spelling;
 mod validate;
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use rebundle_model::UserName;
 pub use rebundle_model::connection::KeyPair;
 use rebundle_model::connection::{Secret, StoreAccess};
 use rebundle_model::digest::Comparing;
@@ -145,6 +148,8 @@ pub struct Scheduler {
     pub share_scans: bool,
     /// How a rerun finds the bundles that it leaves unchanged.
     pub comparing: Comparing,
+    /// Users' shares of the slots, where any other has 1.
+    pub weights: BTreeMap<UserName, NonZeroU16>,
 }
 
 impl Default for Scheduler {
@@ -159,6 +164,7 @@ impl Default for Scheduler {
             sample_time: SAMPLE_TIME,
             share_scans: true,
             comparing: Comparing::default(),
+            weights: BTreeMap::new(),
         }
     }
 }
@@ -200,6 +206,10 @@ pub struct Worker {
     pub slot_scratch: ByteSize,
     /// Where slots spill. Nothing in it has to last.
     pub scratch: PathBuf,
+    /// The most that the cache of sources takes there. It never takes over half of the room, and
+    /// by default none of a RAM disk.
+    #[serde(serialize_with = "exact_size_if_any", skip_serializing_if = "Option::is_none")]
+    pub cache_size: Option<ByteSize>,
     /// Where it serves its probes and metrics, if anywhere.
     pub listen: Option<SocketAddr>,
 }
@@ -207,6 +217,13 @@ pub struct Worker {
 /// `ByteSize` would round to one decimal.
 fn exact_size<S: serde::Serializer>(size: &ByteSize, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_u64(size.as_u64())
+}
+
+fn exact_size_if_any<S: serde::Serializer>(
+    size: &Option<ByteSize>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    size.map(|it| it.as_u64()).serialize(serializer)
 }
 
 fn default_slots(slot_memory: ByteSize) -> u32 {
@@ -221,6 +238,7 @@ impl Default for Worker {
             slot_memory,
             slot_scratch: ByteSize::gib(64),
             scratch: host::scratch_dir(),
+            cache_size: None,
             listen: None,
         }
     }

@@ -49,6 +49,7 @@ pub struct Launcher {
     pub(crate) has_huge_pages: bool,
     scratch: PathBuf,
     scratch_limit: u64,
+    cache: Option<PathBuf>,
     python: PythonSetup,
 }
 
@@ -86,8 +87,16 @@ impl Launcher {
             has_huge_pages: true,
             scratch,
             scratch_limit,
+            cache: None,
             python,
         })
+    }
+
+    /// Makes a folder that its slots share as their cache, beside their own.
+    pub fn share_a_cache(&mut self) -> io::Result<Scratch> {
+        let folder = Scratch::create(&self.scratch)?;
+        self.cache = Some(folder.path().to_owned());
+        Ok(folder)
     }
 
     pub fn start(&self) -> io::Result<Slot> {
@@ -117,6 +126,7 @@ impl Launcher {
             authority: self.authority.clone(),
             memory: self.memory,
             scratch: scratch.path().to_owned(),
+            cache: self.cache.clone(),
             python: self.python.clone(),
         };
         Ok(Slot::supervise(child, setup, scratch, self.scratch_limit))

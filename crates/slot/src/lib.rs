@@ -15,6 +15,7 @@ mod watchdog;
 pub use exit::{Exit, ExitCause};
 pub use inspect::Inspectors;
 pub use launch::Launcher;
+pub use scratch::Scratch;
 pub use supervise::{Slot, SlotControl};
 pub use tether::{Tether, tether};
 

@@ -1,4 +1,4 @@
-//! A slot's private folder. Its parent holds a lock on it, so an unlocked one is abandoned.
+//! A slot's private folder, or a worker's cache. The node holds a lock on it, so an unlocked one is abandoned.
 
 use std::fs::{self, File, Permissions};
 use std::io;

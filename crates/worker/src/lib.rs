@@ -3,6 +3,7 @@
 //! No function runs and no table data flows in this process, so neither can delay a heartbeat or
 //! take the worker down. [`state`] makes every decision; the rest carries messages.
 
+mod cache;
 mod monitoring;
 mod server;
 pub mod state;

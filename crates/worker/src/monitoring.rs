@@ -22,6 +22,7 @@ pub struct Metrics {
     slots: Gauge,
     busy_slots: Gauge,
     inspections: Gauge,
+    pub cache_bytes: Gauge,
     pub failed_attempts: Counter,
     pub slot_restarts: Counter,
 }
@@ -60,6 +61,7 @@ impl Metrics {
         registry.register("slots", "Tasks that it can run at once", self.slots);
         registry.register("busy_slots", "Slots that are running a task", self.busy_slots);
         registry.register("inspections", "Inspections that it is running", self.inspections);
+        registry.register("cache_bytes", "Disk that its cache of sources takes", self.cache_bytes);
         registry.register("failed_attempts", "Attempts that failed here", self.failed_attempts);
         registry.register("slot_restarts", "Slot processes that it replaced", self.slot_restarts);
         registry

@@ -18,6 +18,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 use uuid::Uuid;
 
+use crate::cache::Cache;
 use crate::monitoring::Metrics;
 use crate::state::{Action, Event, Identity, TICK, WorkerState};
 
@@ -66,13 +67,14 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     };
     tracing::info!(worker = %identity.worker, slots = identity.slots, "started");
     let (post, mut inbox) = mpsc::channel(INBOX);
-    let launcher = Launcher::from_settings(&settings)?;
+    let mut launcher = Launcher::from_settings(&settings)?;
     let inspections =
         inspections_of_a_kind(memory_limit(), identity.slots, settings.worker.slot_memory);
     let mut worker = Worker {
         slots: vec![None; identity.slots as usize],
         state: WorkerState::new(identity),
         inspectors: Inspectors::new(launcher.clone(), inspections),
+        cache: Cache::start(&settings, &mut launcher, metrics.cache_bytes.clone()),
         launcher,
         inspections: HashMap::new(),
         scheduler: None,
@@ -107,6 +109,7 @@ struct Worker {
     state: WorkerState,
     launcher: Launcher,
     inspectors: Inspectors,
+    cache: Option<Cache>,
     slots: Vec<Option<SlotControl>>,
     inspections: HashMap<TaskId, AbortHandle>,
     scheduler: Option<Sender<ToScheduler>>,
@@ -138,6 +141,9 @@ impl Worker {
     }
 
     fn step(&mut self, event: Event) {
+        if let Some(cache) = &self.cache {
+            cache.forget(self.state.failed_inputs(&event));
+        }
         for action in self.state.step(now().tick, event) {
             match action {
                 Action::ToScheduler(message) => {

@@ -74,6 +74,7 @@ impl Slot {
         let setup = SlotSetup {
             store,
             authority: None,
+            cache: None,
             memory: MEMORY_BYTES,
             scratch,
             python: PythonSetup::default(),
@@ -278,7 +279,7 @@ impl Slot {
                 FromSlot::Report(Report::Ended { attempt, ending }) => {
                     attempts[place(&attempt.job)?].ending = Some(ending);
                 }
-                FromSlot::Report(Report::Uploading { .. }) => {}
+                FromSlot::Report(Report::Uploading { .. } | Report::Transferred { .. }) => {}
                 other => bail!("the slot said {other:?}"),
             }
         }

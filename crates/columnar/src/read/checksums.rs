@@ -25,7 +25,8 @@ const MAX_REQUESTS: u64 = 8;
 /// For [`rebundle_model::table::Origin::chunk_crcs`]. It reads the whole file.
 pub async fn chunk_crcs(Input { store, file }: &Input, footer: &Footer) -> Result<Vec<u32>, Error> {
     let (store, key, etag) = (store.clone(), file.key.clone(), file.etag.clone());
-    let object = Object { store, key, bytes: file.bytes, etag, counts: Arc::default() };
+    let object =
+        Object { store, key, bytes: file.bytes, etag, counts: Arc::default(), scanned: None };
     let ranges = Vec::from_iter(chunk_ranges(footer));
     let each = ranges.iter().enumerate();
     let each =

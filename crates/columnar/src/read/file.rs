@@ -116,6 +116,7 @@ impl OpenFile {
         prove(&input).await?;
         let Input { store, file } = input;
         let place = options.footers.place(&file, tail_bytes);
+        let entry = options.io.cache.as_ref().and_then(|cache| cache.entry(&file));
         let etag = match split_version(&file.etag) {
             // Only the checksum of the whole file covers this footer.
             (etag, Some(_)) if file.footer_crc.is_none() => file.etag.replacen(etag, BY_DIGEST, 1),
@@ -123,7 +124,14 @@ impl OpenFile {
             _ => file.etag,
         };
         let SourceFile { key, bytes, rows, footer_crc, blocks, origin, .. } = file;
-        let object = Arc::new(Object { store, key, bytes, etag, counts });
+        let object = Arc::new(Object {
+            store,
+            key,
+            bytes,
+            etag,
+            counts,
+            scanned: Some((options.io.clone(), entry)),
+        });
         let fetch = || {
             options.io.timed(Use::Input, tail_bytes as usize, Footer::fetch(&object, tail_bytes))
         };

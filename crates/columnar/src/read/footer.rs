@@ -45,7 +45,7 @@ impl Footer {
         etag: &str,
     ) -> Result<Self, Error> {
         let (store, key, etag) = (store.clone(), key.to_owned(), etag.to_owned());
-        let object = Object { store, key, bytes, etag, counts: Arc::default() };
+        let object = Object { store, key, bytes, etag, counts: Arc::default(), scanned: None };
         Ok(Self::fetch(&object, TAIL_BYTES).await?.0)
     }
 

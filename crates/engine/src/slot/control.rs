@@ -106,6 +106,7 @@ impl Board {
         while let Some(board) = board.upgrade() {
             let latest = board.held().into_iter().rfind(|lease| lease.send_progress());
             let before = std::mem::replace(&mut throttled, rebundle_s3::throttled_requests());
+            latest.iter().for_each(|lease| lease.note_delays());
             if let Some(lease) = latest.filter(|_| throttled > before) {
                 lease.note_throttled();
             }

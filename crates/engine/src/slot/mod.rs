@@ -78,7 +78,8 @@ pub fn serve(
         .thread_stack_size(STACK_BYTES)
         .enable_all()
         .build()?;
-    let io = Io::on(transfers.handle().clone());
+    let io = Io::on(transfers.handle().clone())
+        .with_cache(setup.cache.clone().map(rebundle_cache::Cache::new));
     let result = runtime.block_on(queue::work(setup, requests, outbox, checkpoint_interval, io));
     runtime.shutdown_background();
     transfers.shutdown_background();

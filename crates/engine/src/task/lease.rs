@@ -212,11 +212,19 @@ impl LeasedTask {
 
     /// Says that only its uploads are left.
     pub fn leave_slot(&self) {
+        // A short task may meet no tick.
+        self.note_delays();
         self.say_while_live(Report::Uploading { task: self.task.id });
     }
 
     pub fn note_throttled(&self) {
         self.say_while_live(Report::Throttled { task: self.task.id });
+    }
+
+    pub fn note_delays(&self) {
+        if let Some(delay) = rebundle_s3::take_delays() {
+            self.say_while_live(Report::Transferred { task: self.task.id, delay });
+        }
     }
 
     fn say_while_live(&self, report: Report) {

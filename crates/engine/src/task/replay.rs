@@ -129,8 +129,10 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
                     Report::Output { text, .. } => outer.print(0, text),
                     Report::Ended { ending: Ending::Finished, .. } => return Ok(results),
                     Report::Ended { ending, .. } => return Err(ending),
-                    Report::Shrunk { .. } | Report::Uploading { .. } | Report::Throttled { .. } => {
-                    }
+                    Report::Shrunk { .. }
+                    | Report::Uploading { .. }
+                    | Report::Throttled { .. }
+                    | Report::Transferred { .. } => {}
                 }
             }
             inner.release();

@@ -78,6 +78,7 @@ async fn a_consumer_that_panics_or_never_answers_leaves_the_others_to_finish() {
     let setup = SlotSetup {
         store,
         authority: None,
+        cache: None,
         memory: 512 << 20,
         scratch: PathBuf::new(),
         python: Default::default(),

@@ -144,7 +144,7 @@ impl World {
         let scratch = self.dir.path().join(Uuid::new_v4().to_string());
         let interpreter = self.interpreter.clone();
         let python = PythonSetup { interpreter, ..PythonSetup::default() };
-        let setup = SlotSetup { store, authority: None, memory, scratch, python };
+        let setup = SlotSetup { store, authority: None, cache: None, memory, scratch, python };
         writeln!(input, "{}", serde_json::to_string(&setup).unwrap()).unwrap();
         let (sender, messages) = mpsc::channel();
         thread::spawn(move || {

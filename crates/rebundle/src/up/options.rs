@@ -128,6 +128,8 @@ impl Options {
         catalog.testing = true;
         worker.slots = self.slots();
         worker.slot_memory = self.slot_memory();
+        // The store is on the same disk.
+        worker.cache_size = Some(ByteSize(0));
         python.interpreter.clone_from(&self.python);
     }
 }

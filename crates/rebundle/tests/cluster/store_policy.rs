@@ -1,6 +1,7 @@
 //! A store that refuses for good fails bundles with its cause, and one that stalls costs seconds.
 
 mod aws_roles;
+mod cache;
 mod cut_off;
 mod elsewhere;
 mod integrity;

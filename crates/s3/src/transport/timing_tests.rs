@@ -10,7 +10,6 @@ use http_body::{Body, Frame};
 use object_store::client::HttpRequestBody;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
 
 use super::*;
 
@@ -131,4 +130,42 @@ fn a_prefix_is_a_table_wherever_the_bucket_is_named() {
         *request.uri_mut() = format!("{base}/tables/7/0/file").parse().unwrap();
         assert_eq!(Connector::for_bucket(base).prefix_of(&request), Prefix::of(true, "/tables/7/"));
     }
+}
+
+fn large_read() -> HttpRequest {
+    let mut request = request("GET");
+    request.headers_mut().insert("range", "bytes=0-999999".parse().unwrap());
+    request
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_requests_get_as_many_copies_as_gain() {
+    const READS: u64 = 100;
+    for (copies_answer, answered, most_sent) in [(false, 0, READS + 7), (true, READS, 2 * READS)] {
+        let sent = Arc::new(AtomicU64::new(0));
+        let counted = sent.clone();
+        let transport = transport(move || {
+            (counted.fetch_add(1, Relaxed) >= READS && copies_answer).then(|| reply(200))
+        });
+        let ends =
+            futures::future::join_all((0..READS).map(|_| transport.call(large_read()))).await;
+        assert_eq!(ends.iter().flatten().count() as u64, answered);
+        assert!(sent.load(Relaxed) <= most_sent, "{sent:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_that_all_queue_on_a_full_line_are_not_given_up() {
+    let transport = transport(|| {
+        let (drip, body) = mpsc::channel(1);
+        tokio::spawn(async move {
+            sleep(Duration::from_secs(5)).await;
+            drip.send("a".into()).await
+        });
+        Some(reply(200).map(|_| HttpResponseBody::new(Dripping(body))))
+    });
+    let read = async |_| transport.call(large_read()).await.unwrap().into_body().bytes().await;
+    let reads = stream::iter(0..200).map(read).buffer_unordered(20);
+    let given_up = reads.filter(|it| std::future::ready(it.is_err())).count().await;
+    assert!(given_up <= 12, "{given_up}");
 }

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 
 use itertools::Itertools;
 use rebundle_model::plan::Splitting;
-use rebundle_model::{BundleId, JobId, Span};
+use rebundle_model::{BundleId, JobId, Span, WorkerId};
 
 use super::sources::{Inputs, Part};
 use crate::Scheduler;
@@ -39,8 +39,14 @@ impl Run {
 impl Scheduler {
     /// The best span to lease for this run, with every other run that needs the same span.
     pub(super) fn next_piece(&self, lead: &Run) -> Option<Assignment> {
+        self.next_piece_on(lead, None)
+    }
+
+    /// Likewise, but of a bundle that is at home on that worker, if one is about as good.
+    pub(super) fn next_piece_on(&self, lead: &Run, worker: Option<WorkerId>) -> Option<Assignment> {
         let cheapest = self.expects_company(lead) || self.wants_light_bundle(lead);
         let (bundle, readers) = self.scans.next_for(lead.seat?, cheapest)?;
+        let bundle = worker.and_then(|it| self.bundle_at_home(lead, bundle, it)).unwrap_or(bundle);
         let riders = readers.map(|id| &self.runs[id]).filter(|run| self.may_ride_along(run));
         let (mut runs, by_blocks) = crew(lead, &riders.collect_vec(), bundle);
         // Less urgent runs ride along only while they are too few to double the task's time.

@@ -1,4 +1,4 @@
-//! Gives each free slot to the user who holds the fewest, and to that user's most urgent run.
+//! Gives each free slot to the user who holds the fewest for their weight, and to that user's most urgent run.
 //!
 //! Slots held, and not tasks started, are what is evened out, so long tasks buy no larger share.
 //! A task that is queued on a worker gets the slot that it would have got once it fell free.
@@ -51,8 +51,8 @@ impl Scheduler {
         let is_choosy = self.wanting_runs().any(|run| run.record.fitness.is_choosy(self.now.tick));
         let idle = self.fleet.idle_workers().take(if is_choosy { usize::MAX } else { 1 });
         let found = { idle }.find_map(|worker| Some((worker, self.neediest_piece(worker, &[])?)));
-        if found.is_some() {
-            return found;
+        if let Some((worker, piece)) = found {
+            return Some((self.nearest(worker, &piece), piece));
         }
         let (worker, _) = self.fleet.by_load().next().filter(|(_, would_wait)| *would_wait)?;
         Some((worker, self.piece_to_prefetch(worker)?))
@@ -61,7 +61,10 @@ impl Scheduler {
     /// `leaving` are the jobs that have the slot for now.
     fn neediest_piece(&self, worker: WorkerId, leaving: &[JobId]) -> Option<Assignment> {
         let run = self.wanting_runs().next().and_then(|_| self.neediest_run(worker, leaving))?;
-        Some(self.next_piece(run).expect("a run that needs a lease has a free span"))
+        Some(
+            self.next_piece_on(run, Some(worker))
+                .expect("a run that needs a lease has a free span"),
+        )
     }
 
     fn piece_to_prefetch(&mut self, worker: WorkerId) -> Option<Assignment> {
@@ -90,6 +93,7 @@ impl Scheduler {
             (lends || !run.borrows_slots)
                 && self.scans.needed_by(run) > 0
                 && self.backlog_has_room(run)
+                && self.store_has_room(run)
                 && self.knows_all_leases(run)
         })
     }
@@ -118,6 +122,8 @@ impl Scheduler {
         let ready = self.wanting_runs().filter(|run| !self.waits_for_burst(run));
         ready.filter(|run| self.suits(worker, run)).min_by_key(|run| {
             let (header, (held, time)) = (&run.header, users[&run.header.user]);
+            let weight = self.config.weight_of(&header.user);
+            let (held, time) = (held / u64::from(weight), time / i64::from(weight));
             let user = (held, !waited_for.contains(&&header.user), time, &header.user);
             (user, Reverse(header.priority), !run.is_small(), usage(run), header.submit)
         })

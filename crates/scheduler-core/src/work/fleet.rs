@@ -9,6 +9,8 @@ use rebundle_model::api::nodes::{NodeStatus, Role};
 use rebundle_model::time::millis;
 use rebundle_model::{BundleId, JobId, RunId, Span, TaskId, Tick, WorkerId};
 
+use super::budget::Budget;
+use super::homes::Homes;
 use super::missing::Missing;
 use super::readers::Readers;
 use super::sources::Part;
@@ -29,6 +31,8 @@ pub(crate) struct Fleet {
     pub(super) tasks: BTreeMap<TaskId, Task>,
     pub(super) missing: Missing,
     pub(super) readers: Readers,
+    pub(super) budget: Budget,
+    pub(super) homes: Homes,
     /// The last scheduler's workers, while they may yet come back with its leases.
     pub(super) expected: BTreeSet<WorkerId>,
     pub(super) expected_until: Tick,
@@ -86,6 +90,8 @@ pub(super) struct Task {
     pub unshared: Vec<RunId>,
     pub has_survivor: bool,
     pub backup: bool,
+    /// A result of its was accepted.
+    pub has_won: bool,
     /// It is queued behind another task.
     pub waiting: bool,
     /// The task that it is expected to follow in its slot. The worker has the last word.
@@ -136,6 +142,7 @@ impl Task {
             unshared: Vec::new(),
             has_survivor: false,
             backup: false,
+            has_won: false,
             waiting: false,
             behind: None,
             uploading: false,
@@ -197,6 +204,10 @@ impl Worker {
 
     fn idle_slots(&self) -> u64 {
         self.usable_slots().saturating_sub(self.computing() as u64)
+    }
+
+    pub fn is_idle_and_sound(&self) -> bool {
+        self.idle_slots() > 0 && self.slow_until.is_none()
     }
 
     /// None if it can take no more, not even to prefetch.
@@ -281,6 +292,7 @@ impl Fleet {
     pub(super) fn remove_task(&mut self, id: TaskId, now: Tick) {
         self.pass_on(id, false);
         let Some(task) = self.tasks.remove(&id) else { return };
+        self.budget.remove(id, &task, now);
         self.change(task.worker, |worker| {
             worker.tasks.retain(|other| *other != id);
             worker.uploading -= usize::from(task.uploading);

@@ -26,6 +26,7 @@ impl Scheduler {
             self.out.count(Rare::SharedTask);
         }
         self.fleet.add_task(id, task, self.awake);
+        self.charge(id);
         for job in &jobs {
             self.add_lease(id, job, span);
             self.poison(&job.run);

@@ -4,12 +4,14 @@
 //! mistake about time, load or cost anywhere else in here can change an answer.
 
 mod arrivals;
+mod budget;
 mod crews;
 mod dispatch;
 mod failures;
 mod fitness;
 mod fleet;
 mod heat;
+mod homes;
 mod inspections;
 mod leases;
 mod light;
@@ -25,6 +27,7 @@ mod sources;
 mod stage_cuts;
 mod stages;
 mod stragglers;
+mod window;
 mod workers;
 
 pub(crate) use arrivals::Arrivals;

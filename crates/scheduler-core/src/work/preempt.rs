@@ -134,7 +134,7 @@ impl Scheduler {
         }
     }
 
-    /// Each user is due an equal part of the slots, for the runs of their highest priority. Small
+    /// Each user is due a part of the slots by their weight, for the runs of their highest priority. Small
     /// runs go first within that part.
     fn shares(&self) -> BTreeMap<u64, Share> {
         let held = |run: &Run| self.fleet.held_by(run) as f64 / WHOLE_SLOT as f64;
@@ -143,7 +143,8 @@ impl Scheduler {
         for run in self.active.iter().map(|id| &self.runs[id]) {
             let Some(seat) = run.seat else { continue };
             shares.entry(seat.group).or_default();
-            let more = if self.backlog_has_room(run) { self.scans.needed_by(run) } else { 0 };
+            let has_room = self.backlog_has_room(run) && self.store_has_room(run);
+            let more = if has_room { self.scans.needed_by(run) } else { 0 };
             let demand = held(run) + more as f64;
             if demand > 0.0 && !run.borrows_slots {
                 users.entry(&run.header.user).or_default().push((run, seat.group, demand));
@@ -154,9 +155,11 @@ impl Scheduler {
         for group in running.filter_map(|(id, task)| self.group_of(*id, task)) {
             shares.entry(group).or_default().held += 1.0;
         }
-        let each_user = self.fleet.slots as f64 / users.len() as f64;
+        let weights: f64 = users.keys().map(|it| f64::from(self.config.weight_of(it))).sum();
         let mut waited_for = BTreeMap::<u64, f64>::new();
-        for runs in users.into_values() {
+        for (user, runs) in users {
+            let each_user =
+                self.fleet.slots as f64 * f64::from(self.config.weight_of(user)) / weights;
             let urgent = runs.into_iter().max_set_by_key(|(run, ..)| run.header.priority);
             let each_run = each_user / urgent.len() as f64;
             let (small, long): (Vec<_>, Vec<_>) =

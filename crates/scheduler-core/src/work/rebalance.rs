@@ -49,6 +49,7 @@ impl Scheduler {
         }
         if self.now.tick >= self.next_round() {
             self.fleet.last_round = (self.now.tick, self.fleet.idle_slots);
+            self.recount_transfers();
             self.fleet.kept_idle = self.slots_to_keep_idle();
             self.dispatch();
             if self.fleet.idle_slots == 0 {
@@ -156,8 +157,8 @@ impl Scheduler {
         let mut backups = 0;
         for id in stalled {
             let task = &self.fleet.tasks[&id];
-            let may_help =
-                self.fleet.workers[&task.worker].silent || !self.fleet.readers.all_wait(task);
+            let may_help = self.fleet.workers[&task.worker].silent
+                || !self.fleet.readers.all_wait(task) && self.store_bears_a_backup(id);
             backups += usize::from(backups < spare && may_help && self.back_up(id));
         }
     }
@@ -198,6 +199,7 @@ impl Scheduler {
 
     fn should_split(&self, id: TaskId, task: &Task, outlook: &Outlook) -> bool {
         self.can_split(id, task)
+            && self.store_bears_a_split(id)
             && self.is_worth_splitting(id, task, outlook)
             && (outlook.elapsed >= ALWAYS_WORTH_SPLITTING_MS || !self.is_crumb(id, task))
     }

@@ -99,7 +99,10 @@ impl Scheduler {
         run.cost_changed = true;
         let attempts = &mut run.job_mut(id.bundle).attempts;
         *attempts = (*attempts).max(1);
-        self.fleet.tasks.entry(task).and_modify(|task| task.moved = now);
+        self.fleet
+            .tasks
+            .entry(task)
+            .and_modify(|task| (task.moved, task.has_won) = (now, task.has_won || !is_ignored));
         if reported_all == Some(true) {
             self.drop_lease(task, &id);
         }

@@ -119,6 +119,18 @@ impl Scan {
         self.needed[seat]
     }
 
+    /// `first` and those after it that the same seats would read, while they are not light and cost
+    /// at least a quarter as much.
+    pub fn large_from(&self, seat: usize, first: BundleId) -> impl Iterator<Item = BundleId> {
+        self.bundles.get(&first).into_iter().flat_map(move |needs| {
+            let readers = needs.readers().find(|readers| readers >> seat & 1 == 1);
+            let queue =
+                readers.map(|it| self.by_readers[&it].range((Reverse(needs.cost), first)..));
+            let least = (needs.cost / 4).max(LIGHT);
+            queue.into_iter().flatten().take_while(move |(cost, _)| cost.0 >= least).map(|it| it.1)
+        })
+    }
+
     /// This seat's next bundle, and the seats that would read it, this one included.
     pub fn next_for(
         &self,

@@ -140,6 +140,10 @@ impl Scans {
         Some((bundle, readers.filter_map(|index| group.runs[index].as_ref())))
     }
 
+    pub(super) fn large_from(&self, seat: Seat, first: BundleId) -> impl Iterator<Item = BundleId> {
+        self.0[&seat.group].scan.large_from(seat.index, first)
+    }
+
     fn seat(&mut self, run: &RunId, terms: Option<Terms>, id: u64, now: Tick) -> Seat {
         let joins = Joins { first: now, latest: None };
         let group = self.0.entry(id).and_modify(|group| group.joins.latest = Some(now));

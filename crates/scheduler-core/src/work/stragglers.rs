@@ -74,6 +74,7 @@ impl Scheduler {
         self.out.count(Rare::Backup);
         let backup = self.lease(worker, piece);
         self.fleet.tasks.entry(backup).and_modify(|task| task.backup = true);
+        self.fleet.budget.note_backup(backup);
         true
     }
 

@@ -52,6 +52,9 @@ impl Scheduler {
                 self.fleet.on_uploading(id, task, self.now.tick)
             }
             ToScheduler::Report(Report::Throttled { task }) => self.on_throttled(task),
+            ToScheduler::Report(Report::Transferred { task, delay }) => {
+                self.on_store_delay(task, delay)
+            }
             ToScheduler::Report(Report::Ended { attempt, ending }) => {
                 self.for_run(attempt.job.run.clone(), |it| it.on_ended(id, &attempt, ending));
             }
@@ -107,6 +110,7 @@ impl Scheduler {
             }
         }
         self.fleet.links.insert(link, id);
+        self.fleet.homes.add(id, slots);
         self.fleet.change(id, |worker| {
             (worker.link, worker.last_link, worker.pace) = (Some(link), Some(link), None);
             (worker.host, worker.pid, worker.slots) = (host, pid, slots);
@@ -227,6 +231,7 @@ impl Scheduler {
             self.lose_task(task);
         }
         self.fleet.workers.remove(&id);
+        self.fleet.homes.remove(id);
         self.out.write(Change::delete(stored::worker_key(id)));
     }
 

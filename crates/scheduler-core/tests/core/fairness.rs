@@ -19,6 +19,19 @@ fn users_get_equal_slot_time_whatever_their_runs_and_tasks() {
 }
 
 #[test]
+fn a_user_with_a_weight_gets_that_many_shares_without_waiting_for_long_tasks() {
+    let weights = [("bo".parse().unwrap(), 7.try_into().unwrap())].into();
+    let config = Config { share_scans: false, weights, ..Config::default() };
+    let mut world = World::new(config, 2, 4, vec![3_000_000; 80]);
+    world.submit(Ask::new("usual"));
+    world.pass(3000);
+    world.submit(Ask::new("urgent").by("bo"));
+    assert!(world.until(|world| world.status("urgent").counts.running == 7) < 2000);
+    world.pass(100_000);
+    assert_eq!(["usual", "urgent"].map(|run| world.status(run).counts.running), [1, 7]);
+}
+
+#[test]
 fn a_users_urgent_run_takes_the_slots_of_their_others() {
     let mut world = World::new(Config::default(), 2, 4, vec![3_000_000; 80]);
     world.import_as("txs", 1);

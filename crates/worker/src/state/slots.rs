@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rebundle_model::slot_link::{FromSlot, ToSlot};
+use rebundle_model::table::SourceFile;
 use rebundle_model::worker_link::{Ending, Failure, Progress, Report};
 use rebundle_model::{AttemptId, JobId, RunId, TaskId};
 
 use super::suspects::Tenants;
-use super::{Action, WorkerState};
+use super::{Action, Event, WorkerState};
 
 /// How long a slot may take to stop a task that nobody wants any more.
 const REVOKE_GRACE: Duration = Duration::from_secs(5);
@@ -136,6 +137,27 @@ impl WorkerState {
         }
     }
 
+    /// The inputs of the tasks that this event fails. Their bytes may be the cause.
+    pub fn failed_inputs(&self, event: &Event) -> impl Iterator<Item = &SourceFile> + use<'_> {
+        let tasks = match event {
+            Event::FromSlot(
+                _,
+                FromSlot::Report(Report::Ended {
+                    attempt,
+                    ending: Ending::Failed(_) | Ending::Unshared,
+                }),
+            ) => vec![attempt.task],
+            Event::SlotDied(slot, Some(_)) => {
+                self.slots[*slot].tasks.iter().map(|it| it.task).collect()
+            }
+            _ => Vec::new(),
+        };
+        tasks
+            .into_iter()
+            .filter_map(|task| self.held.get(&task))
+            .flat_map(|it| it.task.inputs.iter().flatten())
+    }
+
     pub(super) fn hear_slot(&mut self, slot: usize, message: FromSlot) {
         match message {
             FromSlot::Progress { progress, pulse } => self.progressed(slot, progress, pulse),
@@ -163,7 +185,9 @@ impl WorkerState {
                     self.report(Report::Uploading { task });
                 }
             }
-            FromSlot::Report(throttled @ Report::Throttled { .. }) => self.report(throttled),
+            FromSlot::Report(news @ (Report::Throttled { .. } | Report::Transferred { .. })) => {
+                self.report(news)
+            }
             FromSlot::Report(Report::Ended { attempt, ending }) => {
                 self.attempt_ended(slot, attempt, ending);
             }

@@ -9,7 +9,8 @@ use rebundle_model::inspection_link::{Encoded, Inspected};
 use rebundle_model::job::DataFile;
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{
-    Ending, Failure, Hello, Holding, Progress, Report, SpanResult, Task, ToScheduler, ToWorker,
+    Ending, Failure, Hello, Holding, Progress, Report, SpanResult, StoreDelay, Task, ToScheduler,
+    ToWorker,
 };
 use rebundle_model::{AttemptId, JobId, RunId, Span, WorkerId, layout};
 use rebundle_scheduler_core::LinkId;
@@ -33,6 +34,8 @@ pub struct Functions {
     pub lead_in_ms: Box<dyn Fn(u64) -> u64>,
     /// The positions that it claims before that wait, which then counts as one for the store.
     pub first_step: Option<u64>,
+    /// What a running task says of its transfers at each heartbeat, by its bundle.
+    pub store_delay_ms: Box<dyn Fn(u64) -> Option<u64>>,
     /// How an attempt ends in place of reporting, given whether its task is shared.
     pub fate: Box<Fate>,
     /// Whether a job copies its rows, or gives none.
@@ -50,6 +53,7 @@ impl Default for Functions {
             cpu: Box::new(|_| 1.0),
             lead_in_ms: Box::new(|_| 0),
             first_step: None,
+            store_delay_ms: Box::new(|_| None),
             fate: Box::new(|_, _| None),
             gives_rows: Box::new(|_| true),
             row_digest: None,
@@ -259,7 +263,12 @@ impl Worker {
                 store_wait_ms: held.store_wait as u64,
             };
             let started = self.held.iter().filter(|held| held.started.is_some());
-            self.outbox.push(ToScheduler::Heartbeat(started.map(progress).collect()));
+            self.outbox.push(ToScheduler::Heartbeat(started.clone().map(progress).collect()));
+            self.outbox.extend(started.filter_map(|held| {
+                let median_ms = (functions.store_delay_ms)(held.task.bundle.0)?;
+                let (task, delay) = (held.task.id, StoreDelay { median_ms, transfers: 4 });
+                Some(ToScheduler::Report(Report::Transferred { task, delay }))
+            }));
         }
         let finishes = self.held.iter().take(self.slots).map(|held| {
             let left =

@@ -59,6 +59,7 @@ fn line(action: Action) -> Option<String> {
             Report::Ended { attempt, ending } => format!("{} {ending:?}", name(&attempt)),
             Report::Uploading { task } => format!("uploading {}", task.serial),
             Report::Throttled { task } => format!("throttled {}", task.serial),
+            Report::Transferred { task, .. } => format!("transferred {}", task.serial),
             Report::Output { text, .. } => text,
         },
         Action::ToScheduler(ToScheduler::Hello(hello)) => {

@@ -78,6 +78,7 @@ impl Planner {
         let setup = SlotSetup {
             store: serde_json::from_value(store).unwrap(),
             authority: None,
+            cache: None,
             memory: MEMORY_BYTES,
             scratch: scratch.clone(),
             python: Default::default(),

@@ -1,0 +1,42 @@
+//! The room that is left in the cache, which slots take from before they write.
+//!
+//! It is kept as the length of a file, since an append is atomic and needs no lock that a paused
+//! slot could hold. Each byte stands for one unit, and the cache is full at [`FULL`].
+
+use std::fs::{self, File};
+use std::io::{self, Seek, Write};
+use std::path::Path;
+
+use crate::blocks::BLOCK_BYTES;
+
+pub const FILE_NAME: &str = "room";
+const UNIT_BYTES: u64 = BLOCK_BYTES;
+/// It allows for 256 TiB.
+const FULL: u64 = 1 << 36;
+
+/// In bytes.
+pub fn left(folder: &Path) -> u64 {
+    let length = fs::metadata(folder.join(FILE_NAME)).map_or(FULL, |it| it.len());
+    FULL.saturating_sub(length) * UNIT_BYTES
+}
+
+pub fn is_left(folder: &Path) -> bool {
+    left(folder) >= crate::LEAST_FILE_BYTES
+}
+
+pub fn take(folder: &Path, bytes: u64) -> bool {
+    let append = || {
+        let mut file = File::options().append(true).open(folder.join(FILE_NAME))?;
+        file.write_all(&vec![0; bytes.div_ceil(UNIT_BYTES) as usize])?;
+        file.stream_position()
+    };
+    left(folder) >= bytes && append().is_ok_and(|length| length <= FULL)
+}
+
+/// A new file each time, or what was appended would stay on the disk. Returns what is left now.
+pub fn set(folder: &Path, bytes: u64) -> io::Result<u64> {
+    let draft = folder.join(FILE_NAME).with_extension("new");
+    File::create(&draft)?.set_len(FULL.saturating_sub(bytes / UNIT_BYTES))?;
+    fs::rename(draft, folder.join(FILE_NAME))?;
+    Ok(bytes / UNIT_BYTES * UNIT_BYTES)
+}

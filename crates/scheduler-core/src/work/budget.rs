@@ -1,0 +1,167 @@
+//! Budgets the cluster's transfers, so that a slow store is never given more to do.
+//!
+//! A lease needs room in two [`Window`]s: the store's, which users share as they do slots, and its
+//! scan's own, which closes if only the backend or prefix of that scan is slow. Small runs have a
+//! share besides. Without reports of a delay there is no limit, and nothing here is stored.
+
+use std::collections::BTreeMap;
+
+use rebundle_model::worker_link::StoreDelay;
+use rebundle_model::{TaskId, Tick};
+
+use super::fleet::Task;
+use super::window::{LEAST_BYTES, Window};
+use crate::Scheduler;
+use crate::run::Run;
+
+/// A task streams, so no more of it than this is under way at once.
+const MOST_TASK_BYTES: u64 = 32_000_000;
+/// The small runs' share is this part of the store's window, and at least this many bytes.
+const SMALL_PART: f64 = 0.25;
+const LEAST_SMALL_BYTES: f64 = 2.0 * LEAST_BYTES;
+/// A task that mostly computes is not charged after this long. A shorter one will upload too soon.
+const LONG_MS: u64 = 2000;
+/// One reads, one computes and one uploads. With fewer, the store would be idle at times.
+const LEAST_TASKS: u64 = 3;
+const MAX_BACKUPS: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Budget {
+    store: Flow,
+    /// By the scan's group.
+    scans: BTreeMap<u64, Flow>,
+    small_held: u64,
+    tasks: BTreeMap<TaskId, Load>,
+}
+
+#[derive(Default)]
+struct Flow {
+    window: Window,
+    held: u64,
+    tasks: u64,
+    backups: usize,
+    /// How many there may be in a queue, beyond one. It grows while they win.
+    more_backups: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Load {
+    scan: u64,
+    is_small: bool,
+    bytes: u64,
+    /// Not while it computes, or its worker is silent.
+    counts: bool,
+}
+
+impl Flow {
+    fn has_room(&self) -> bool {
+        self.tasks < LEAST_TASKS
+            || self.window.bytes().is_none_or(|bytes| (self.held as f64) < bytes)
+    }
+}
+
+impl Budget {
+    fn count(&mut self, id: TaskId, counts: bool, now: Tick) {
+        let Some(load) = self.tasks.get_mut(&id).filter(|it| it.counts != counts) else { return };
+        load.counts = counts;
+        let change =
+            |held: &mut u64| *held = if counts { *held + load.bytes } else { *held - load.bytes };
+        if load.is_small {
+            change(&mut self.small_held);
+        }
+        for flow in [&mut self.store, self.scans.entry(load.scan).or_default()] {
+            change(&mut flow.held);
+            flow.tasks = if counts { flow.tasks + 1 } else { flow.tasks - 1 };
+            flow.window.note_room(now, flow.has_room());
+        }
+    }
+
+    pub fn note_backup(&mut self, id: TaskId) {
+        if let Some(load) = self.tasks.get(&id) {
+            self.scans.entry(load.scan).or_default().backups += 1;
+        }
+    }
+
+    /// The scan of a task that waits for a store which has a queue.
+    fn queue_of(&self, id: TaskId) -> Option<&Flow> {
+        let scan = self.scans.get(&self.tasks.get(&id).filter(|load| load.counts)?.scan)?;
+        scan.window.bytes().or(self.store.window.bytes()).map(|_| scan)
+    }
+
+    pub fn remove(&mut self, id: TaskId, task: &Task, now: Tick) {
+        self.count(id, false, now);
+        let scan = self.tasks.remove(&id).and_then(|load| self.scans.get_mut(&load.scan));
+        if let Some(Flow { backups, more_backups: more, .. }) = scan.filter(|_| task.backup) {
+            *backups = backups.saturating_sub(1);
+            *more = if task.has_won { (*more + 1).min(MAX_BACKUPS) } else { *more / 2 };
+        }
+    }
+
+    fn has_room(&self, scan: u64, is_small: bool) -> bool {
+        let own = self.scans.get(&scan);
+        let Some(window) = self.store.window.bytes().filter(|_| !self.store.has_room()) else {
+            return own.is_none_or(Flow::has_room);
+        };
+        let small_share = (window * SMALL_PART).max(LEAST_SMALL_BYTES);
+        // One scan whose tasks are stuck keeps only half of the window from the others.
+        let against_others = |flow: &Flow| (flow.held as f64).min(window / 2.0);
+        own.is_none_or(Flow::has_room)
+            && (is_small && (self.small_held as f64) < small_share
+                || own.map_or(0.0, against_others) < window / 2.0
+                    && self.scans.values().map(against_others).sum::<f64>() < window)
+    }
+}
+
+impl Scheduler {
+    pub(crate) fn store_has_room(&self, run: &Run) -> bool {
+        run.seat.is_none_or(|seat| self.fleet.budget.has_room(seat.group, run.is_small()))
+    }
+
+    /// The input that may be under way, if the store is the limit.
+    pub fn store_window_bytes(&self) -> Option<f64> {
+        self.fleet.budget.store.window.bytes()
+    }
+
+    pub(super) fn charge(&mut self, id: TaskId) {
+        let task = &self.fleet.tasks[&id];
+        let run = &self.runs[&task.jobs[0].run];
+        let Some((seat, inputs)) = run.seat.zip(run.inputs.as_ref()) else { return };
+        let bytes = (inputs.weight_of(task.part()) as u64).min(MOST_TASK_BYTES);
+        let is_small = task.jobs.iter().all(|job| self.runs[&job.run].is_small());
+        let budget = &mut self.fleet.budget;
+        budget.tasks.insert(id, Load { scan: seat.group, is_small, bytes, counts: false });
+        budget.count(id, true, self.now.tick);
+    }
+
+    pub(super) fn on_store_delay(&mut self, task: TaskId, delay: StoreDelay) {
+        let Budget { store, scans, tasks, .. } = &mut self.fleet.budget;
+        let scan = tasks.get(&task).and_then(|load| scans.get_mut(&load.scan));
+        for flow in scan.into_iter().chain([store]) {
+            flow.window.note(self.now.tick, delay, flow.held as f64);
+        }
+    }
+
+    /// Charges only the tasks that load the store now, and forgets the scans that have ended.
+    pub(super) fn recount_transfers(&mut self) {
+        let (fleet, now) = (&mut self.fleet, self.now.tick);
+        for (id, task) in &fleet.tasks {
+            let computes = !task.waits_for_store
+                && task.latest.is_some_and(|it| it.running_ms >= LONG_MS.max(4 * it.store_wait_ms));
+            fleet.budget.count(*id, !computes && !fleet.workers[&task.worker].silent, now);
+        }
+        let seats = || self.active.iter().filter_map(|id| self.runs[id].seat);
+        fleet.budget.scans.retain(|id, flow| flow.held > 0 || seats().any(|it| it.group == *id));
+    }
+
+    /// Whether a half of it could start now, and would not only wait beside it.
+    pub(super) fn store_bears_a_split(&self, id: TaskId) -> bool {
+        let budget = &self.fleet.budget;
+        budget.queue_of(id).is_none()
+            && budget.tasks.get(&id).is_none_or(|load| budget.has_room(load.scan, load.is_small))
+    }
+
+    /// The fault may be its worker's, so one task in a queue is backed up, and more while that gains.
+    pub(super) fn store_bears_a_backup(&self, id: TaskId) -> bool {
+        self.fleet.budget.queue_of(id).is_none_or(|scan| scan.backups <= scan.more_backups)
+    }
+}

@@ -1,0 +1,138 @@
+//! Gives a large bundle to the worker whose cache is likeliest to have it: its home, by rendezvous hash.
+//!
+//! This only chooses among work that is due anyway. A worker with none of its own takes any other.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use rebundle_model::{BundleId, WorkerId};
+
+use super::crews::Assignment;
+use crate::Scheduler;
+use crate::run::Run;
+
+/// Bundles fall into this many sets, so that a home is looked up and not searched for.
+const SETS: usize = 1 << 14;
+/// How far down a scan's queue a worker looks for one of its own.
+const LOOKS_PER_WORKER: usize = 32;
+const MAX_LOOKS: usize = 4096;
+/// In a larger fleet, a worker would seldom find one within those.
+const MAX_WORKERS: usize = 1000;
+
+#[derive(Default)]
+pub(super) struct Homes {
+    /// Each one's slots.
+    workers: BTreeMap<WorkerId, u32>,
+    /// The best score of each set, and whose it is, once that has been asked for.
+    sets: RefCell<Vec<Option<(f32, WorkerId)>>>,
+}
+
+/// SplitMix64's finaliser.
+fn mix(x: u64) -> u64 {
+    let x = (x ^ x >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let x = (x ^ x >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    x ^ x >> 31
+}
+
+/// A worker has the best score for a share of the sets that follows its slots.
+fn score(set: usize, (worker, slots): (&WorkerId, &u32)) -> (f32, WorkerId) {
+    let (high, low) = worker.0.as_u64_pair();
+    let draw = mix(mix(high ^ mix(low)) ^ set as u64) as f64 / u64::MAX as f64;
+    ((f64::from(*slots) / -draw.ln()) as f32, *worker)
+}
+
+impl Homes {
+    pub fn add(&mut self, worker: WorkerId, slots: u32) {
+        if self.workers.insert(worker, slots).is_none() {
+            for (set, best) in self.sets.get_mut().iter_mut().enumerate() {
+                if let Some(best) = best
+                    && let new = score(set, (&worker, &slots))
+                    && new.0 > best.0
+                {
+                    *best = new;
+                }
+            }
+        }
+    }
+
+    pub fn remove(&mut self, worker: WorkerId) {
+        self.workers.remove(&worker);
+        self.sets.get_mut().iter_mut().for_each(|best| _ = best.take_if(|it| it.1 == worker));
+    }
+
+    fn are_used(&self) -> bool {
+        (2..=MAX_WORKERS).contains(&self.workers.len())
+    }
+
+    fn of(&self, bundle: BundleId) -> Option<WorkerId> {
+        let (mut sets, set) = (self.sets.borrow_mut(), bundle.0 as usize % SETS);
+        sets.resize(SETS, None);
+        if sets[set].is_none() {
+            sets[set] =
+                self.workers.iter().map(|it| score(set, it)).max_by(|a, b| a.0.total_cmp(&b.0));
+        }
+        sets[set].map(|(_, worker)| worker)
+    }
+}
+
+impl Scheduler {
+    /// Among the large bundles that as many runs need as need `next`, the first whose home is `worker`.
+    pub(super) fn bundle_at_home(
+        &self,
+        lead: &Run,
+        next: BundleId,
+        worker: WorkerId,
+    ) -> Option<BundleId> {
+        let (homes, fitness) = (&self.fleet.homes, &lead.record.fitness);
+        let is_begun = lead.jobs.get(&next).is_some_and(|job| job.attempts > 0);
+        if !homes.are_used() || is_begun || fitness.is_choosy(self.now.tick) {
+            return None;
+        }
+        let looks = (LOOKS_PER_WORKER * homes.workers.len()).min(MAX_LOOKS);
+        let mut behind = self.scans.large_from(lead.seat?, next).take(looks).peekable();
+        behind.peek()?;
+        if self.idle_home(next).is_some() {
+            return None;
+        }
+        behind.find(|bundle| homes.of(*bundle) == Some(worker))
+    }
+
+    /// `worker`, unless the piece's home has a free slot too.
+    pub(super) fn nearest(&self, worker: WorkerId, piece: &Assignment) -> WorkerId {
+        // The pieces of a split go to other machines, in case its own is the cause.
+        if piece.part.span.start > 0 {
+            return worker;
+        }
+        let mut runs = piece.jobs.iter().map(|job| &self.runs[&job.run]);
+        let seat = runs.clone().next().and_then(|run| run.seat);
+        let is_large = self.fleet.homes.are_used()
+            && seat.is_some_and(|it| self.scans.large_from(it, piece.part.bundle).next().is_some());
+        let home = is_large.then(|| self.idle_home(piece.part.bundle)).flatten();
+        home.filter(|home| runs.all(|run| self.suits(*home, run))).unwrap_or(worker)
+    }
+
+    fn idle_home(&self, bundle: BundleId) -> Option<WorkerId> {
+        let is_idle = |home: &WorkerId| self.fleet.workers[home].is_idle_and_sound();
+        self.fleet.homes.of(bundle).filter(is_idle)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn homes_follow_slots_and_only_a_newcomers_or_a_leavers_bundles_move() {
+        let worker = |it| WorkerId(uuid::Uuid::from_u128(it));
+        let all =
+            |homes: &Homes| Vec::from_iter((0..9000).map(|it| homes.of(BundleId(it)).unwrap()));
+        let mut homes = Homes::default();
+        (0..4).for_each(|it| homes.add(worker(it), 8));
+        let before = all(&homes);
+        homes.add(worker(4), 16);
+        let moved = Vec::from_iter(all(&homes).into_iter().zip(&before).filter(|(a, b)| a != *b));
+        assert!((2800..3200).contains(&moved.len()) && moved.iter().all(|it| it.0 == worker(4)));
+        homes.remove(worker(4));
+        assert_eq!(all(&homes), before);
+    }
+}
