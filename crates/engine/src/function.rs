@@ -49,7 +49,7 @@ pub trait Function: Send + Sync {
         None
     }
 
-    /// Drops all that calls have left: in memory, in a process or on disk.
+    /// Drops all that calls have left which a later one could depend on.
     fn forget(&self) {}
 
     /// Whether the order of its output may be meant, so that a change to that is a change of rows.
@@ -97,6 +97,8 @@ pub struct Batching {
     pub is_stateless: bool,
     /// Its rows give little output, so its first call need not be small.
     pub is_light: bool,
+    /// A bundle is cut into no more sections than its calls need.
+    pub has_full_sections: bool,
 }
 
 pub struct Call {

@@ -222,6 +222,10 @@ pub struct PythonFacts {
     pub packages: Option<String>,
     /// Its lock with only the packages that it lists, as in stored format 6, if it needs others too.
     pub listed_lock: Option<String>,
+    /// Its lock without what has no say in its rows.
+    pub digested_lock: Option<String>,
+    /// How its file could run faster.
+    pub advice: Option<String>,
 }
 
 /// What `signal` did to a slot or to its child, to follow "the function's process".

@@ -51,9 +51,11 @@ const TEMPLATE_LIFE: Duration = Duration::from_secs(5 * 60);
 #[derive(Clone, Default)]
 pub struct Hold(Arc<()>);
 
-/// How far a template has got. Those that serve the fewest come first.
+/// How far a process that waits has got. Those that serve the fewest come first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
+    /// It has run one function's file.
+    Parked,
     Imports,
     Interpreter,
 }
@@ -85,7 +87,7 @@ pub struct Child {
 
 struct State {
     hold: Weak<()>,
-    /// Set once it is a template, with the time of its last fork.
+    /// Set while it is a template or parked, with the time of its last use.
     template: Option<(Stage, Instant)>,
     shared: Option<Arc<Shared>>,
     is_protected: bool,
@@ -263,6 +265,11 @@ impl Child {
         (state.template, state.is_protected) = (Some((stage, Instant::now())), false);
     }
 
+    /// From now on a parked one is kept by its hold, as at first.
+    pub fn put_to_work(&self) {
+        self.state.lock().template = None;
+    }
+
     /// Keeps a template from being evicted, until [`Self::keep_as`].
     pub fn protect(&self) {
         self.state.lock().is_protected = true;
@@ -293,16 +300,22 @@ impl Child {
         let _ = pidfd_send_signal(&self.handle, Signal::STOP);
     }
 
-    /// Returns once it has stopped. False if it has ended instead.
+    /// Returns once all its threads have stopped. False if it has ended instead.
     pub fn freeze(&self) -> bool {
         loop {
             self.suspend();
             match self.process.stat().map(|stat| stat.state) {
-                Ok('T' | 't') => return true,
+                Ok('T' | 't') if !self.has_running_thread() => return true,
                 Ok('Z' | 'X') | Err(_) => return false,
                 Ok(_) => thread::sleep(FREEZE_PAUSE),
             }
         }
+    }
+
+    fn has_running_thread(&self) -> bool {
+        let others = self.process.tasks().into_iter().flatten().flatten();
+        let mut states = others.filter(|it| it.tid != it.pid).flat_map(|it| it.stat());
+        states.any(|it| !matches!(it.state, 'T' | 't' | 'Z' | 'X'))
     }
 
     /// False if it has ended meanwhile.

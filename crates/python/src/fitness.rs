@@ -17,7 +17,7 @@ const CLEANER_TIME: Duration = Duration::from_millis(250);
 /// A fork replaces these descriptors and the link. It would share any other, even a copy of one.
 const STREAMS: [&str; 3] = ["0", "1", "2"];
 
-/// What a process was given, and so may keep: its link, and the pipe for what it prints.
+/// What a process was given, and so may keep: its link, the pipe for what it prints, and any shared memory.
 pub type Given = BTreeSet<PathBuf>;
 
 pub fn name_of(file: &impl std::os::fd::AsRawFd) -> io::Result<PathBuf> {
@@ -54,11 +54,30 @@ pub fn is_fit(pid: u32, given: &Given, home: &Path) -> io::Result<bool> {
             return Ok(false);
         }
     }
-    let home = fs::canonicalize(home)?;
-    let maps = fs::read(own.join("maps"))?;
-    // Only there can it write to a file, and even a private mapping shows such a write.
+    Ok(threads == 1 && files == 1 && has_nothing_in(&own, &fs::canonicalize(home)?)?)
+}
+
+/// Whether another process in its sandbox could neither reach nor miss anything of this frozen one's.
+pub fn is_apart(pid: u32, given: &Given, home: &Path) -> io::Result<bool> {
+    let (own, home) = (PathBuf::from(format!("/proc/{pid}")), fs::canonicalize(home)?);
+    for file in fs::read_dir(own.join("fd"))? {
+        let target = fs::read_link(file?.path())?;
+        let name = target.to_string_lossy();
+        // Landlock does not judge what has no path, and of that only these cannot be opened again.
+        let is_out_of_reach = name.starts_with("anon_inode:") || name.starts_with("socket:");
+        let is_outside = target.is_absolute() && target.exists() && !target.starts_with(&home);
+        if !(given.contains(&target) || is_out_of_reach || is_outside) {
+            return Ok(false);
+        }
+    }
+    has_nothing_in(&own, &home)
+}
+
+/// Only in its `home` can a process write to a file, and even a private mapping shows such a write.
+fn has_nothing_in(process: &Path, home: &Path) -> io::Result<bool> {
+    let maps = fs::read(process.join("maps"))?;
     let maps_a_file = String::from_utf8_lossy(&maps).contains(&*home.to_string_lossy());
-    Ok(threads == 1 && files == 1 && !maps_a_file && fs::read_dir(home)?.next().is_none())
+    Ok(!maps_a_file && fs::read_dir(home)?.next().is_none())
 }
 
 /// The sandbox keeps such descriptors of files in `/proc`. They have no position.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{Failure, Print};
 
-/// For each process.
+/// For each task.
 const BYTES_PASSED_ON: usize = 256 << 10;
 /// A crash prints its stack, and then the name of every extension module.
 const TAIL_BYTES: usize = 16 << 10;
@@ -44,6 +44,12 @@ impl Prints {
     /// Keeps the process's forks from opening the pipe by way of `/proc`, which Landlock allows.
     pub fn close_to_others(&self) -> io::Result<()> {
         Ok(rustix::fs::fchmod(&self.pipe, rustix::fs::Mode::empty())?)
+    }
+
+    /// For the process's next task.
+    pub fn reopen(&mut self) -> io::Result<()> {
+        self.allowance = BYTES_PASSED_ON;
+        Ok(rustix::fs::fchmod(&self.pipe, rustix::fs::Mode::RUSR | rustix::fs::Mode::WUSR)?)
     }
 
     /// Passes lines on, and returns only if there is no end to them. Safe to cancel.

@@ -1,5 +1,5 @@
 //! A conversation with one process, which ends when this is dropped. One that is given rows belongs
-//! to one task.
+//! to one task, or to one run if it is [parked](crate::parked).
 //!
 //! After a [`Failure`], or a call that was left unfinished, drop it: its state is unknown.
 
@@ -21,6 +21,7 @@ use crate::environment::Environment;
 use crate::fitness::{Given, name_of};
 use crate::home::{Home, Turn};
 use crate::link::{Link, decode, invalid, kind};
+use crate::parked::Holdings;
 use crate::prints::Prints;
 use crate::sandbox::Gate;
 use crate::shared::Shared;
@@ -95,8 +96,10 @@ pub struct Session {
     pub(crate) prints: Prints,
     pub(crate) given: Given,
     environment: Arc<Environment>,
-    /// None in a template.
+    /// None in a template, and while it is parked.
     pub(crate) turn: Option<Turn>,
+    /// When it was first parked.
+    pub(crate) first_holdings: Option<Holdings>,
 }
 
 /// A process's ends of its link and of the pipe for its prints.
@@ -140,7 +143,7 @@ impl Session {
             let child = environment.children.start(command, hold)?;
             let gate = gate.map(|it| Gate::open(it.as_fd(), home.path())).transpose()?;
             let (environment, turn) = (Arc::clone(environment), Some(Home::first_turn(home, gate)));
-            Ok(Self { child, link, prints, given, environment, turn })
+            Ok(Self { child, link, prints, given, environment, turn, first_holdings: None })
         };
         start().map_err(cannot_start)
     }
@@ -150,7 +153,7 @@ impl Session {
         let (link, prints, given, ends) = connect().map_err(cannot_start)?;
         self.link.send_files(&[ends.link.as_fd(), ends.prints.as_fd()]).map_err(cannot_start)?;
         let environment = Arc::clone(&self.environment);
-        Ok(Self { child, link, prints, given, environment, turn: Some(turn) })
+        Ok(Self { child, link, prints, given, environment, turn: Some(turn), first_holdings: None })
     }
 
     /// A fork that dies before it has taken its link does not close that, so its end is watched too.
@@ -199,6 +202,7 @@ impl Session {
     pub(crate) async fn share_memory(&mut self, print: Print<'_>) -> Result<(), Failure> {
         let shared = Arc::new(Shared::new().map_err(cannot_start)?);
         self.ask::<()>(kind::MEMORY, &(), print).await?;
+        self.given.insert(name_of(&shared.file()).map_err(cannot_start)?);
         self.child.shares(Arc::clone(&shared));
         self.link.share(shared).map_err(|error| self.lost(&error))?;
         self.answer(print).await

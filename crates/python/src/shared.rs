@@ -8,7 +8,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use memmap2::{MmapOptions, MmapRaw};
-use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags};
+use rustix::fs::{FallocateFlags, MemfdFlags, Mode, SealFlags};
 
 /// runner.py has the same two. Only the pages that have been used take memory.
 pub const INPUT_BYTES: usize = 16 << 20;
@@ -27,6 +27,8 @@ impl Shared {
         let file = rustix::fs::memfd_create("batches", flags)?;
         rustix::fs::ftruncate(&file, BYTES as u64)?;
         rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        // Python keeps it open, so another process could open it by way of `/proc`.
+        rustix::fs::fchmod(&file, Mode::empty())?;
         Ok(Self { map: MmapOptions::new().len(BYTES).map_raw(&file)?, file })
     }
 

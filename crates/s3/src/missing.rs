@@ -76,7 +76,10 @@ async fn confirmed<T, Read: Future<Output = Result<T>>>(
             other => return other,
         };
         match is_listed(store, path).await {
-            Ok(true) if began.elapsed() < DENIED_FOR => sleep(PAUSE).await,
+            Ok(true) if began.elapsed() < DENIED_FOR => {
+                // Most often it was made just after it was asked for.
+                sleep(began.elapsed().min(PAUSE)).await;
+            }
             Ok(true) if gives_another(store, path, head).await => {
                 return Err(outage(Denied(path.clone()).into()));
             }

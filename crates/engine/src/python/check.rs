@@ -123,6 +123,7 @@ pub async fn check(
         by_block: is_transform && several.is_none(),
         is_stateless: is_transform && description.is_stateless,
         is_light: false,
+        has_full_sections: false,
         query: text,
         ties_by_hash,
         prepared: packages.is_none().then_some(prepared),
@@ -164,6 +165,8 @@ pub async fn check(
     if is_transform && !lock.by_block && found.rows_seen == 0 {
         explain.push("The sample gave no rows to show that it treats each block alone".to_owned());
     }
+    let advice = several.filter(|_| is_transform).and_then(|rows| found.costs.advice(rows));
+    explain.extend(advice.clone());
     explain.extend(std::mem::take(&mut found.coverage).describe());
 
     let columns = match (declared, &found.seen, &check.target) {
@@ -197,7 +200,9 @@ pub async fn check(
         lock.prepared.iter().flatten().map(|(name, version)| format!("{name}=={version}"));
     let packages = Some(Vec::from_iter(pins.chain(prepared)).join(" "));
     let as_text = |lock: &Lock| toml::to_string(lock).expect("a lock is only text");
-    let full_lock = as_text(&lock);
+    let digested_lock = Some(as_text(&lock));
+    let full_lock =
+        as_text(&Lock { has_full_sections: !lock.by_block && is_transform, ..lock.clone() });
     let listed_lock = lock.prepared.as_ref().is_some_and(|all| *all != listed).then(|| {
         lock.prepared = Some(listed);
         as_text(&lock)
@@ -219,6 +224,8 @@ pub async fn check(
             has_order_of_files,
             packages,
             listed_lock,
+            digested_lock,
+            advice,
         }),
         read_share: share.ok().and_then(Result::ok).unwrap_or(1.0),
     })

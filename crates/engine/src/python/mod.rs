@@ -2,9 +2,11 @@
 //!
 //! A function has at most one process in a slot. A call takes it, and gives it back only if it
 //! ends cleanly, so that a call that fails or is abandoned leaves nothing for the next one.
-//! Every task gets a new process and an empty folder, and all of its calls go to that process.
+//! All calls of a task go to one process, with an empty folder. That process is new, unless the function is
+//! stateless and an earlier task of its run has left one.
 
 mod check;
+mod costs;
 mod cuts;
 mod digest;
 mod sources;
@@ -22,7 +24,8 @@ use rebundle_model::slot_link::ColumnsRead;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BUNDLE_BLOCKS, Problem, ProblemKind};
 use rebundle_python::{
-    Description, Entry, Event, Failure, Hold, Host, Packages, Session, Starter, Terms, Versions,
+    Description, Entry, Event, Failure, Hold, Host, Packages, Parked, Session, Starter, Terms,
+    Versions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +40,7 @@ use crate::{Batches, Call, Fault, Function, Input, Printer, Route};
 const BATCH_ROWS: usize = 16384;
 
 /// What the check fixes for every worker, so that none needs a process to plan its reads.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Lock {
     /// Set for a `transform` that gets whole blocks. One in a run of stored format 1 gets any rows.
     batch_rows: Option<u64>,
@@ -51,6 +54,10 @@ struct Lock {
     /// Its sample gave little output for each row, so it needs no small first call.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_light: bool,
+    /// Its sections are as large as its batches may be. A span owns whole sections, so a run keeps those
+    /// that it began with.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_full_sections: bool,
     /// Its `SOURCE`, which every worker gets from here, whatever the file computes there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     query: Option<String>,
@@ -72,8 +79,14 @@ impl Lock {
     }
 
     fn batching(&self) -> Option<Batching> {
-        let Self { by_block, is_stateless, is_light, .. } = *self;
-        self.batch_rows.map(|rows| Batching { rows, by_block, is_stateless, is_light })
+        let Self { by_block, is_stateless, is_light, has_full_sections, .. } = *self;
+        self.batch_rows.map(|rows| Batching {
+            rows,
+            by_block,
+            is_stateless,
+            is_light,
+            has_full_sections,
+        })
     }
 
     /// For processes with just these packages.
@@ -100,6 +113,9 @@ pub struct PythonFunction {
     reads: Vec<SchemaRef>,
     routes: Vec<Route>,
     idle: Mutex<Option<Session>>,
+    /// It leaves its process to its next task.
+    may_park: bool,
+    parked: Mutex<Option<Parked>>,
     /// There has been a call since [`Function::forget`].
     is_under_way: AtomicBool,
 }
@@ -142,7 +158,8 @@ impl PythonFunction {
         let reads = sources::schemas(&plan.sources, &lock.reads)?;
         let is_transform = lock.batch_rows.is_some() || plan.splitting == Splitting::Rows;
         let entry = if is_transform { Entry::Transform } else { Entry::TransformBundle };
-        Ok(Self::new(program, entry, lock.batching(), query, reads))
+        let function = Self::new(program, entry, lock.batching(), query, reads);
+        Ok(Self { may_park: lock.is_stateless, ..function })
     }
 
     fn new(
@@ -159,8 +176,19 @@ impl PythonFunction {
                 (reads, routes)
             }
         };
-        let (idle, is_under_way) = Default::default();
-        Self { program, entry, batching, query, reads, routes, idle, is_under_way }
+        let (idle, may_park, parked, is_under_way) = Default::default();
+        Self {
+            program,
+            entry,
+            batching,
+            query,
+            reads,
+            routes,
+            idle,
+            may_park,
+            parked,
+            is_under_way,
+        }
     }
 
     /// Those that are read of each source.
@@ -181,7 +209,11 @@ impl PythonFunction {
             // A new process would go on without what the earlier calls have left.
             return idle.ok_or_else(|| Fault::failed("the function's process ended between calls"));
         }
-        Ok(self.program.start(print).await?.0)
+        let parked = self.parked.lock().take();
+        match parked.and_then(Parked::wake) {
+            Some(session) => Ok(session),
+            None => Ok(self.program.start(print).await?.0),
+        }
     }
 
     fn give_back(&self, mut session: Session) {
@@ -286,7 +318,9 @@ impl Function for PythonFunction {
     }
 
     fn forget(&self) {
-        self.idle.lock().take();
+        if let Some(session) = self.idle.lock().take().filter(|_| self.may_park) {
+            *self.parked.lock() = session.park();
+        }
         self.is_under_way.store(false, Relaxed);
     }
 

@@ -20,6 +20,7 @@ use rebundle_model::{Problem, ProblemKind};
 use rebundle_python::Entry;
 use tokio::time::{Instant, timeout_at};
 
+use super::costs::Costs;
 use super::digest::Digest;
 use super::{Argument, PythonFunction, is_pulse};
 use crate::batches::visible_bytes;
@@ -57,6 +58,7 @@ pub struct Findings {
     pub has_misfit: bool,
     pub preview: Vec<NamedRow>,
     pub coverage: Coverage,
+    pub costs: Costs,
     /// There were calls, and each ended in an exception.
     pub only_raised: bool,
     /// The first thing that went wrong.
@@ -406,13 +408,24 @@ impl<'a> Trials<'a> {
         until: Option<Instant>,
         shown: bool,
     ) -> Result<(), Stop> {
+        let rows = match &argument {
+            Argument::Batches(all) if let [batch] = &all[..] => Some(batch.num_rows()),
+            Argument::Batches(_) | Argument::Bundle(_) => None,
+        };
+        let (began, mut time) = (Instant::now(), None);
         let mut output = Arc::clone(&self.function).output(argument, Arc::clone(&self.print));
         loop {
             let next = timeout_at(
                 until.unwrap_or(self.deadline(self.check.sample_time + OVERTIME)),
                 output.try_next(),
             );
-            let Some(batch) = next.await.map_err(|_| Stop::Slow)?? else { return Ok(()) };
+            let batch = next.await.map_err(|_| Stop::Slow)??;
+            // What follows its first output is mostly the check's own work.
+            let time = *time.get_or_insert(began.elapsed());
+            let Some(batch) = batch else {
+                rows.into_iter().for_each(|rows| self.found.costs.add(rows, time));
+                return Ok(());
+            };
             if is_pulse(&batch) {
                 continue;
             }

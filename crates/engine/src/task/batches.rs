@@ -3,7 +3,7 @@
 //! The rows of each block decide how a bundle falls into sections. A section belongs to the span
 //! that has its first block, and is cut into [calls](super::calls) by itself.
 //!
-//! A task starts with the function as it was loaded. So a result may end inside the bundle only
+//! A task may start with the function as it was loaded. So a result may end inside the bundle only
 //! if the function's author has said that it keeps no state.
 
 use rebundle_columnar::Scan;
@@ -85,7 +85,8 @@ async fn open(
     let bundle = lease.task.bundle.blocks();
     let sections = |histogram: &Histogram| {
         let rows = histogram.rows(bundle).div_ceil(MIN_SECTIONS).max(MIN_SECTION_ROWS);
-        divide(bundle, rows.min(batching.rows), |block| histogram.rows_in(block))
+        let rows = if batching.has_full_sections { batching.rows } else { rows.min(batching.rows) };
+        divide(bundle, rows, |block| histogram.rows_in(block))
     };
     let spool = runner.spool();
     let shelve = |scans, blocks| Shelves::open(source, scans, blocks, lease, &spool);

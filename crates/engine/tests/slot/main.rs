@@ -13,6 +13,7 @@ mod harness;
 mod memory;
 mod nested;
 mod operators;
+mod parking;
 mod parts;
 mod queries;
 mod samples;

@@ -311,3 +311,19 @@ fn a_plan_of_stored_format_1_still_runs_by_rows() {
     let rows = numbers(&world, &in_spans(&mut slot, &run, &[0, 1234, 2000]));
     assert!(rows.iter().map(|row| row[2]).eq(0..2000));
 }
+
+#[test]
+fn a_bundle_that_fits_one_batch_is_one_call() {
+    let world = World::new();
+    let table = [world.table("logs", &[logs(&Shape::default())], 500)];
+    let mut slot = world.slot();
+    let mut run = unchecked(&mut slot, SEVERAL, &for_each_row("", "len(batch)"), &table[0]);
+    let mut sizes = |run: &Run| {
+        let rows = numbers(&world, &slot.complete(run, run.all()).results);
+        rows.iter().map(|row| row[2]).max().unwrap()
+    };
+    assert_eq!(sizes(&run), 2000);
+    // An unfinished run of stored format 7 keeps the sections that its results tile.
+    run.plan.lock = run.plan.lock.map(|it| it.replace("has_full_sections = true\n", ""));
+    assert!(sizes(&run) <= 250);
+}

@@ -347,6 +347,9 @@ pub struct RunStatus {
     /// Why some bundles must keep every row that they have. Nothing is committed until workers have found that they do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unproven: Option<Box<Unproven>>,
+    /// How a Python file could run faster. Only the answer to its submit has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advice: Option<String>,
     /// Rows in committed bundles.
     pub rows: u64,
     /// Rows that its range had before it, but for bundles that newer runs held. Null for a run

@@ -352,6 +352,7 @@ async fn start(
     if let Some(why) = status.unproven.as_deref().filter(|_| !status.state.has_ended()) {
         note(describe_comparison(why));
     }
+    status.advice.iter().for_each(note);
     let has_worked = status.state.has_ended() || status.counts.committed > 0;
     if has_worked && let Some(undone) = client.undone(&id).await? {
         if !status.state.has_ended() && (undone.lost || undone.unfinished_undo.is_some()) {

@@ -398,6 +398,7 @@ impl Header {
             diff.merge(Diff { removed: rows, bundles_changed: bundles, ..Diff::default() });
         }
         Some(RunStatus {
+            advice: None,
             run: self.run.clone(),
             state: summary.map_or(RunState::Running, |summary| summary.state.into()),
             user: self.user.clone(),

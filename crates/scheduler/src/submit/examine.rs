@@ -408,11 +408,11 @@ impl Submitter {
 /// A function's lock changes with its sources and the release, so it also has a hash without that.
 fn digest(request: &FunctionRun, checked: &Checked) -> String {
     let alone = hash(request, None);
-    let PythonFacts { packages, query, listed_lock, .. } = &*checked.python;
+    let PythonFacts { packages, query, listed_lock, digested_lock, .. } = &*checked.python;
     let pinned = packages.as_ref().map(|it| format!("{it}\n{}", query.as_deref().unwrap_or("")));
     let pinned =
         pinned.iter().chain(listed_lock).map(|it| format!("+{}", hash(request, Some(it)))).join("");
-    match checked.lock.as_deref() {
+    match digested_lock.as_deref().or(checked.lock.as_deref()) {
         Some(lock) => format!("{}+{alone}{pinned}", hash(request, Some(lock))),
         None => alone,
     }

@@ -230,7 +230,7 @@ impl Submitter {
             self.targets.check_undo(user, seq, &submit).await?;
         }
         let submitted_at = now().wall;
-        let mut _turn = None;
+        let (mut _turn, mut advice) = (None, None);
         let work = match submit {
             Submit::Repair(request) => {
                 Submitted::Repair(Box::new(self.plan_repair(request).await?))
@@ -240,13 +240,15 @@ impl Submitter {
             Submit::Function(request) => {
                 let mut examined = self.examine(user, &request, None, submitted_at, 0).await?;
                 _turn = self.keep_run_unique(user, &request, None, &mut examined).await?;
+                advice = examined.checked.python.advice.take();
                 Submitted::Function(examined.into_run(request))
             }
         };
         bearer.caller().await?;
         let submission =
             Submission { run: run.clone(), seq, user: user.clone(), submitted_at, work };
-        self.core.call_on_run(Command::Submit(Box::new(submission))).await
+        let status = self.core.call_on_run(Command::Submit(Box::new(submission))).await?;
+        Ok(RunStatus { advice, ..status })
     }
 
     async fn plan_repair(&self, request: Repair) -> Result<CheckedRepair, Problem> {
