@@ -28,10 +28,10 @@ A table below, last made before the filter, reran freely.
 | Trust a source that one run at most has rewritten | A daily append after a move would block tomorrow's total |
 | Trust a source whose function has not changed | Nearly every move is an edit, if only of a table's name |
 | Count the edits of all tables behind | Two sources that each moved once would block the table that joins them |
-| **Count the edits on each way from an import** | A row can go and become due again only by two edits on one way |
+| Count the edits on each way from an import | Built (9fe229d0): a row can go and become due again only by two. But it blocked the table below a move and then a fix, which a test of ordinary work caught |
+| **Look for an edit before the move** | In the table that moved, or above it |
 
-So where a new import has come and there were two such edits, the recorded imports count. Complete imports are still free then, and so is a declared replacement.
-A move and then a fix, both before the table below is refreshed, is harmless but is compared too.
+In that case the recorded imports count. Complete imports are still free then, and so is a declared replacement.
 
 A filter by a lookup that shrinks and grows again around a move is not counted. Lookups have their own guard against shrinking.
 

@@ -2,12 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use itertools::Itertools;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId};
 
 use crate::lineage::history::History;
-use crate::lineage::{applied, provenance, whole};
+use crate::lineage::{applied, moves, provenance, whole};
 use crate::state::provenance::Provenance;
 use crate::state::records::{Run, Table};
 use crate::state::store::Typed;
@@ -149,45 +148,14 @@ impl Made {
         target: TableId,
         [recorded, new]: [&Provenance; 2],
     ) -> Result<Option<BTreeSet<Source>>> {
-        if new.all_imports().any(|new| recorded.all_imports().all(|old| old.0 != new.0)) {
-            let mut counts = BTreeMap::from([(target, 0)]);
-            for source in self.making.sources.keys() {
-                if edits(records, source.id, self.since, &mut counts)? > 1 {
-                    return Ok(None);
-                }
-            }
+        let [recorded, new] =
+            [recorded, new].map(|it| BTreeSet::from_iter(it.all_imports().map(|it| it.0)));
+        let (sources, comers) = (self.making.sources.keys().map(|it| it.id), &new - &recorded);
+        if moves::follow_an_edit(records, (target, self.since), sources, &comers)? {
+            return Ok(None);
         }
         self.sources_now(records, target)
     }
-}
-
-/// The most changes of function after the run `since`, on any way from an import to this `table`.
-fn edits(
-    records: &dyn Records,
-    table: TableId,
-    since: RunSeq,
-    counts: &mut BTreeMap<TableId, usize>,
-) -> Result<usize> {
-    if let Some(known) = counts.get(&table) {
-        return Ok(*known);
-    }
-    let mut writers = Vec::new();
-    for table in succession::line(records, table)? {
-        // Updates and publishes lead back to it.
-        counts.entry(table).or_default();
-        writers.extend(records.all(keys::writers_after(table, RunSeq(0)))?);
-    }
-    let recipes = writers.iter().filter_map(|it| Some((it.seq, it.recipe()?)));
-    let recipes = recipes.filter(|it| !it.1.is_repair).collect_vec();
-    let pairs = recipes.iter().tuple_windows();
-    let own = pairs.filter(|(a, b)| b.0 > since && !is_one_function(&a.1.digest, &b.1.digest));
-    let mut above = 0;
-    for input in recipes.iter().flat_map(|it| it.1.tables()) {
-        above = above.max(edits(records, input.id, since, counts)?);
-    }
-    let all = own.count() + above;
-    counts.insert(table, all);
-    Ok(all)
 }
 
 /// What these `sources` would give some `bundles`. One that a `reader` reads counts as it is read, so that

@@ -19,6 +19,7 @@ pub mod lag;
 pub mod likeness;
 pub mod makers;
 pub mod making;
+mod moves;
 pub mod names;
 pub mod provenance;
 pub mod reach;
