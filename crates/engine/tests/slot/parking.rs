@@ -90,7 +90,7 @@ fn a_parked_process_sees_nothing_of_another_runs_and_shows_it_nothing() {
     let watch = "import threading
 seen = set()
 def watch():
-    while True: seen.update(os.listdir())
+    while True: os.path.exists('secret') and seen.add(1)
 threading.Thread(target=watch, daemon=True).start()";
     let watcher = bench.submit("False", watch, "len(seen)");
     let (pid, _) = bench.task(&watcher);

@@ -183,7 +183,25 @@ fn a_later_import_of_a_retracted_fork_puts_no_orphans_back() {
     runs(&cluster, "select * from old", "stage");
     refuses_orphans(&cluster, "stage", "blocks 490:500");
     // Its own import has left its fork for this one.
-    runs(&cluster, "select * from new", "t");
+    cluster.write("new.sql", "select * from new");
+    cluster.run("run new.sql --into t").exits(1).says("`rebundle declare new --replaces logs`");
+    cluster.ok("declare new --replaces logs");
+    cluster.ok("run new.sql --into t");
+}
+
+#[test]
+fn a_move_is_compared_in_retracted_blocks_once_the_table_has_taken_the_reorg() {
+    let cluster = copied("x__0_to_499", &OLD);
+    write(&cluster, "new", 0..500, &NEW);
+    for command in ["import logs new --from-block 490", "import new new"] {
+        cluster.ok(command);
+    }
+    cluster.write("new.sql", "select * from new");
+    cluster.run("run new.sql --into t").exits(1).says("first run `rebundle refresh t`");
+    cluster.ok("refresh t");
+    let refreshed = cluster.numbers("t");
+    cluster.ok("run new.sql --into t");
+    assert!(refreshed.len() == 500 && cluster.numbers("t") == refreshed);
 }
 
 #[test]
