@@ -1,6 +1,6 @@
 //! What a job costs the catalog's loop, with its state in memory.
 //!
-//! `cargo bench -p rebundle-catalog-core -- [TABLES [BUNDLES [FILES [JOBS [SCATTER]]]]]`. Each table is
+//! `cargo bench -p rebundle-catalog-core -- [TABLES [BUNDLES [FILES [JOBS [SCATTER [SOURCES]]]]]]`. Each table is
 //! written, rewritten, and made again unchanged. Then that is rolled back, and all expires. `FILES` in
 //! a hundred bundles have one. A request has `JOBS` of each of its runs, in block order unless `SCATTER`
 //! is 1.
@@ -27,22 +27,37 @@ use rebundle_model::{BundleId, JobId};
 
 use harness::{Harness, RETENTION, column, columns, id};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SOURCES: [&str; 2] = ["logs", "txs"];
+
 struct Load {
     tables: u64,
     bundles: u64,
     files: u64,
     jobs: usize,
     is_scattered: bool,
+    sources: usize,
 }
 
 fn main() {
     let mut numbers = std::env::args().filter_map(|arg| arg.parse::<u64>().ok());
-    let [tables, bundles, files, jobs, scatter] =
-        [20, 14_000, 2, 100, 0].map(|usual| numbers.next().unwrap_or(usual));
-    let load = Load { tables, bundles, files, jobs: jobs as usize, is_scattered: scatter == 1 };
+    let [tables, bundles, files, jobs, scatter, sources] =
+        [20, 14_000, 2, 100, 0, 1].map(|usual| numbers.next().unwrap_or(usual));
+    let load = Load {
+        tables,
+        bundles,
+        files,
+        jobs: jobs as usize,
+        is_scattered: scatter == 1,
+        sources: sources as usize,
+    };
     let config = Config { retention: RETENTION, catches_panics: true, ..Config::default() };
     let mut catalog = Harness::with(config);
-    catalog.import("logs", &Vec::from_iter(0..bundles)).expect("it is sound");
+    for source in SOURCES {
+        catalog.import(source, &Vec::from_iter(0..bundles)).expect("it is sound");
+    }
     println!("each job    us  us ahead  records read  bytes written  bytes kept");
     for (pass, rows) in [("first", 1), ("rerun", 2), ("same", 2), ("undo", 0)] {
         let requests = load.requests(&mut catalog, pass, rows);
@@ -74,7 +89,8 @@ impl Load {
         }
         for table in 0..self.tables {
             let (run, name) = (format!("{pass}-{table}"), format!("t{table}"));
-            let open = catalog.submit(&run, &name, 0..self.bundles, output.clone(), &["logs"]);
+            let sources = &SOURCES[..self.sources];
+            let open = catalog.submit(&run, &name, 0..self.bundles, output.clone(), sources);
             let open = match pass {
                 "undo" => Open { kind: OpenKind::Rollback(id(&format!("same-{table}"))), ..open },
                 _ => Open { digest: name, ..open },

@@ -75,6 +75,10 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
         txn.preload(pages.chain(summaries::keys_above(bundles).map(Into::into)))?;
         txn.open(outcomes)?;
         txn.open(partitions)?;
+        txn.open(commits.iter().filter_map(|Commit { job, .. }| {
+            let (run, _) = runs.get(&job.run).filter(|(run, _)| run.remakes.is_some())?;
+            Some(keys::last_remakes(run.opened.table, job.bundle))
+        }))?;
         let (histories, updates, makers, setbacks, erasure, swapped) = Default::default();
         let mut loaded = Self {
             txn,

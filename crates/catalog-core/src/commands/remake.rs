@@ -151,8 +151,7 @@ pub(super) fn note(
     let LastRemakes(mut all) = txn.find(&key)?.unwrap_or_default();
     all.retain(|(_, it)| it.recipe != remade.recipe);
     all.push((run.cloned(), remade.clone()));
-    txn.put(key, &LastRemakes(all));
-    Ok(())
+    txn.set(key, LastRemakes(all))
 }
 
 /// The remakes whose rows a bundle may be given back, each with the newest run of its recipe. The one

@@ -230,7 +230,7 @@ pub(crate) fn preload<'h>(
     bundles: impl Iterator<Item = (&'h History, BundleId)>,
 ) -> Result<()> {
     let bundles = bundles.collect_vec();
-    txn.preload(bundles.iter().map(|(history, it)| keys::last_remakes(history.table, *it)))?;
+    txn.open(bundles.iter().map(|(history, it)| keys::last_remakes(history.table, *it)))?;
     let due = bundles.into_iter().flat_map(|(history, bundle)| {
         let standing = history.standing_in(bundle).take(RUNS_READ_AHEAD);
         standing.map(move |(writer, _)| keys::jobs(&writer.run, bundle))

@@ -405,8 +405,8 @@ pub fn remakes(table: TableId) -> Keys<Remake> {
     under(&format!("remake/{table}"))
 }
 
-pub fn last_remakes(table: TableId, bundle: BundleId) -> Key<LastRemakes> {
-    key(format!("in/{table}/remade/{:020}", bundle.0))
+pub fn last_remakes(table: TableId, bundle: BundleId) -> Slot<LastRemakes> {
+    Slot { owner: table, place: bundle.0 }
 }
 
 pub fn application(digest: &str, run: RunSeq) -> Key<Application> {

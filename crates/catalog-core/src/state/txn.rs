@@ -50,14 +50,14 @@ impl<'a> Txn<'a> {
         Ok(())
     }
 
-    /// Likewise, in two.
+    /// Likewise, in a few.
     pub fn open<T: Paged>(&mut self, slots: impl IntoIterator<Item = Slot<T>>) -> Result<()> {
-        T::shelf(&self.pages).open(self, &Vec::from_iter(slots))
+        self.pages.open(self, &Vec::from_iter(slots))
     }
 
     /// None deletes.
     pub fn set<T: Paged>(&mut self, slot: Slot<T>, record: impl Into<Option<T>>) -> Result<()> {
-        let own = T::shelf(&self.pages).set(self, &slot, record.into())?;
+        let own = self.pages.set(self, &slot, record.into())?;
         self.writes.extend(own.map(|it| (it.key, it.value)));
         Ok(())
     }

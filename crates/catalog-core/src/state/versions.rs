@@ -4,12 +4,10 @@ use rebundle_model::Problem;
 use rebundle_model::table::TableVersion;
 
 use crate::state::keys;
+use crate::state::paged::SCANNED_PER_LOOKUP;
 use crate::state::records::{Held, Step, StepKind, Table};
 use crate::state::store::Typed;
 use crate::{Records, Result};
-
-/// A scan passes about this many records in the time that it takes to look one up.
-const SCANNED_PER_LOOKUP: u64 = 8;
 
 pub(crate) fn expired(version: TableVersion) -> Problem {
     Problem::conflict(format!("version {} of the table has expired", version.0))

@@ -58,7 +58,8 @@ impl Harness {
         let mut add = |folder: &str, place: u64, record: Value| {
             own.push((format!("{folder}/{place:020}"), record.to_string().into()));
         };
-        let pages = records.keys().filter(|it| it.contains("paged-"));
+        let is_page = |key: &str| key.contains("paged-") && !key.contains("paged-remakes");
+        let pages = records.keys().filter(|it| is_page(it));
         for folder in pages.map(|it| it.rsplit_once('/').unwrap().0).dedup() {
             match *Vec::from_iter(folder.split('/')) {
                 ["paged-jobs", run] => {
@@ -80,7 +81,7 @@ impl Harness {
                 _ => panic!("{folder}"),
             }
         }
-        records.retain(|key, _| !key.contains("paged-"));
+        records.retain(|key, _| !is_page(key));
         records.extend(own);
         meanwhile(self);
         ["pages-of-jobs", "pages-of-partitions", "pages-of-steps"]

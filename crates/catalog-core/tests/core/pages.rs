@@ -102,6 +102,7 @@ fn history(seed: u64, page: u64, upgrades_at: Option<usize>) -> Vec<String> {
 fn a_history_is_the_same_whatever_the_size_of_its_pages_and_whenever_it_got_them() {
     for seed in 0..25 {
         let usual = thresholds::USUAL_PAGE_SIZE;
+        // With pages of one, each record has its own key.
         let expected = history(seed, 1, None);
         for (page, upgrade) in [(2, None), (5, None), (usual, None), (usual, Some(seed % 10))] {
             let seen = history(seed, page, upgrade.map(|it| it as usize));
@@ -127,6 +128,35 @@ fn a_mostly_empty_rerun_costs_a_few_records_a_page_and_keeps_each_outcome() {
     assert!(!catalog.state.records.keys().any(|it| it.contains("step")));
     for (job, rows) in [("first.0.0", 0), ("first.7000.0", 1), ("second.9999000.0", 0)] {
         assert_eq!(catalog.ask(job), committed(rows));
+    }
+}
+
+#[test]
+fn an_unchanged_bundle_keeps_a_few_bytes_and_still_tells_its_files() {
+    let (mut catalog, bundles) = (Harness::new(), 0..3000);
+    let kept = |it: &Harness| it.state.records.iter().map(|it| it.0.len() + it.1.len()).sum();
+    let mut sizes: Vec<usize> = Vec::new();
+    for run in ["first", "second", "third"] {
+        catalog.open(run, "swaps", bundles.clone());
+        let commits = bundles.clone().map(|it| match run {
+            "first" => catalog.with_rows(job(run, it), it + 1),
+            _ => Commit { job: job(run, it), manifest: Manifest::Unchanged(digest(it + 1)) },
+        });
+        let commits = Vec::from_iter(commits);
+        let answers = catalog.commit_all(&commits);
+        assert!(answers.into_iter().eq(bundles.clone().map(|it| committed(it + 1))));
+        catalog.close(run);
+        sizes.push(kept(&catalog));
+    }
+    assert!(sizes[2] < sizes[1] + 10 * 3000, "{sizes:?}");
+
+    catalog.write("last", "swaps", 0..10, 1);
+    catalog.wait(RETENTION);
+    catalog.collect();
+    assert_eq!((catalog.rows("swaps").len(), catalog.bucket.len()), (3000, 3000));
+    for bundle in [0, 2999] {
+        let files = |run| read::job(&catalog.state, &job(run, bundle)).unwrap().files;
+        assert_eq!((files("first").len(), files("third")), (1, files("first")));
     }
 }
 

@@ -65,4 +65,5 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("pages-of-jobs", "run/", pages::of_jobs),
     Migration::new("pages-of-partitions", "table/", pages::of_partitions),
     Migration::new("pages-of-steps", "table/", pages::of_steps),
+    Migration::new("pages-of-remakes", "table/", pages::of_remakes),
 ];

@@ -1,4 +1,4 @@
-//! Until format 8, each job, partition and undo step was looked up by its own key. Now a page of 256 is
+//! Until format 8, each job, partition, undo step and list of remakes was looked up by its own key. Now a page of 256 is
 //! asked first, so each record is noted in its page. None is moved.
 
 use itertools::Itertools;
@@ -18,21 +18,25 @@ pub fn of_jobs(txn: &mut Txn, visit: &Visit) -> Result<Next> {
 }
 
 pub fn of_partitions(txn: &mut Txn, visit: &Visit) -> Result<Next> {
-    of_table(txn, visit, "partition")
+    of_table(txn, visit, ["partition", "paged-partitions"])
 }
 
 pub fn of_steps(txn: &mut Txn, visit: &Visit) -> Result<Next> {
-    of_table(txn, visit, "step")
+    of_table(txn, visit, ["step", "paged-steps"])
 }
 
-fn of_table(txn: &mut Txn, visit: &Visit, kind: &str) -> Result<Next> {
+pub fn of_remakes(txn: &mut Txn, visit: &Visit) -> Result<Next> {
+    of_table(txn, visit, ["remade", "paged-remakes"])
+}
+
+fn of_table(txn: &mut Txn, visit: &Visit, [records, pages]: [&str; 2]) -> Result<Next> {
     let table: Table = visit.record(txn)?;
     // Its purge may have passed the place of the pages.
     if !table.is_whole() {
         return Ok(Next::Record);
     }
     let folder = format!("in/{}", table.id);
-    note(txn, &format!("{folder}/{kind}"), &format!("{folder}/paged-{kind}s"), visit.part)
+    note(txn, &format!("{folder}/{records}"), &format!("{folder}/{pages}"), visit.part)
 }
 
 /// Writes whole pages, starting with the one that begins at `from`.

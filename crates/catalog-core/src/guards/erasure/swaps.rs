@@ -35,6 +35,8 @@ pub(crate) enum Objection {
 #[derive(Default)]
 pub(crate) struct Swaps {
     behind: RefCell<BTreeMap<RunId, Rc<Behind>>>,
+    /// They are all that an empty bundle needs, and far smaller.
+    holes: RefCell<BTreeMap<RunId, Rc<Holes>>>,
     imports: KnownImports,
     /// Both are by the makers of the held rows and of the new ones. Bundles without a rule are free.
     rules: RefCell<BTreeMap<[RunId; 2], Rules>>,
@@ -46,7 +48,7 @@ type Rules = Vec<(BundleSet, Rc<Replacement>)>;
 /// What one run has recorded of its input.
 struct Behind {
     provenance: Rc<Provenance>,
-    holes: Holes,
+    holes: Rc<Holes>,
 }
 
 impl Swaps {
@@ -79,10 +81,16 @@ impl Swaps {
         new: &Content,
     ) -> Result<Option<Objection>> {
         let job = new.made_by();
-        let (old, behind) = (self.behind(records, held.made_by())?, self.behind(records, job)?);
-        if let Some(reason) = behind.lacks_blocks_of(records, &old, job.bundle)? {
+        if self.holes(records, job)?.missing.overlaps(job.bundle.blocks())
+            && let [old, new] = [held.made_by(), job].map(|it| self.behind(records, it))
+            && let Some(reason) = new?.lacks_blocks_of(records, &*old?, job.bundle)?
+        {
             return Ok(Some(Objection::Refused(reason)));
         }
+        if held.files.is_empty() {
+            return Ok(None);
+        }
+        let (old, behind) = (self.behind(records, held.made_by())?, self.behind(records, job)?);
         let mut keep = None;
         if let Some(rule) = self.rule(records, (job, run), held)? {
             let censuses = Censuses::load(records, rule.needs(job.bundle))?;
@@ -108,7 +116,7 @@ impl Swaps {
                 Verdict::Free | Verdict::Fewer(_) | Verdict::Unproven { .. } => {}
             }
         }
-        let overhang = match held.files.is_empty() || behind.provenance.spanned.is_empty() {
+        let overhang = match behind.provenance.spanned.is_empty() {
             true => None,
             false => self.overhang(records, (run, target), [held, new])?,
         };
@@ -119,7 +127,7 @@ impl Swaps {
     /// Whether two jobs of one bundle had the same blocks of it as input.
     pub fn have_same_blocks(&self, records: &dyn Records, [a, b]: [&JobId; 2]) -> Result<bool> {
         let blocks = a.bundle.blocks().into();
-        let holes = |job| self.behind(records, job).map(|it| it.holes.within(&blocks));
+        let holes = |job| self.holes(records, job).map(|it| it.within(&blocks));
         Ok(holes(a)? == holes(b)?)
     }
 
@@ -142,7 +150,7 @@ impl Swaps {
                 let new = Rc::new(NewRows {
                     making: Making::of_run(records, run)?,
                     behind: behind.provenance.clone(),
-                    holes: behind.holes.clone(),
+                    holes: Holes::clone(&behind.holes),
                     bundles: run.bundles.clone(),
                 });
                 for made in Made::by(records, &makers[0])? {
@@ -170,11 +178,20 @@ impl Swaps {
         Ok(known[&makers].clone())
     }
 
+    fn holes(&self, records: &dyn Records, job: &JobId) -> Result<Rc<Holes>> {
+        if let Some(known) = self.holes.borrow().get(&job.run) {
+            return Ok(known.clone());
+        }
+        let holes = Rc::new(Holes::of_run(records, &job.run)?);
+        self.holes.borrow_mut().insert(job.run.clone(), holes.clone());
+        Ok(holes)
+    }
+
     fn behind(&self, records: &dyn Records, job: &JobId) -> Result<Rc<Behind>> {
         let mut known = self.behind.borrow_mut();
         if !known.contains_key(&job.run) {
             let provenance = Rc::new(Provenance::of_run(records, &job.run)?);
-            let holes = Holes::of_run(records, &job.run)?;
+            let holes = self.holes(records, job)?;
             known.insert(job.run.clone(), Rc::new(Behind { provenance, holes }));
         }
         Ok(known[&job.run].clone())
@@ -189,9 +206,6 @@ impl Behind {
         old: &Self,
         bundle: BundleId,
     ) -> Result<Option<String>> {
-        if !self.holes.missing.overlaps(bundle.blocks()) {
-            return Ok(None);
-        }
         let [had, has] = [old, self].map(|it| it.holes.within(&bundle.blocks().into()));
         let lacking = has.missing.difference(&had.missing.union(&had.unsure));
         let mut lacking =

@@ -1,11 +1,12 @@
 //! Which records a page may hold, and what sets one apart from its neighbours.
 
-use rebundle_model::job::Outcome;
+use rebundle_model::job::{Manifest, Outcome};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleId, RunId, TableId, UnixMillis};
+use rebundle_model::{BundleId, JobId, RunId, TableId, UnixMillis};
 
-use super::{Numbers, OpenPages, Paged, Shelf};
+use super::{Loan, Numbers, OpenPages, Paged, Shelf};
 use crate::state::records::{Held, Jobs, Step, StepKind, files_of};
+use crate::state::remakes::LastRemakes;
 
 impl Paged for Jobs {
     type Owner = RunId;
@@ -38,6 +39,17 @@ impl Paged for Jobs {
         let origins = self.generations.iter_mut().filter_map(|it| it.kept_from.as_mut());
         origins.for_each(|it| it.bundle = BundleId(place));
     }
+
+    fn lender(&self) -> Option<&JobId> {
+        self.generations.last()?.kept_from.as_ref()
+    }
+
+    fn fill(&mut self, Loan { files, digest }: Loan) {
+        if let Some(job) = self.generations.last_mut() {
+            job.outcome = Outcome::Committed { rows: digest.rows };
+            (job.manifest, job.restored) = (Manifest::Unchanged(digest), files);
+        }
+    }
 }
 
 impl Paged for Held {
@@ -65,6 +77,16 @@ impl Paged for Held {
         if let Some(content) = &mut self.content {
             content.staged_by.bundle = bundle;
             content.kept_by.iter_mut().for_each(|it| it.bundle = bundle);
+        }
+    }
+
+    fn lender(&self) -> Option<&JobId> {
+        Some(&self.content.as_ref()?.staged_by)
+    }
+
+    fn fill(&mut self, Loan { files, digest }: Loan) {
+        if let Some(content) = &mut self.content {
+            (content.files, content.digest) = (files, Some(digest));
         }
     }
 }
@@ -102,4 +124,38 @@ impl Paged for Step {
             replaced.iter_mut().for_each(|it| it.relocate(swapped, [version, 0, 0]));
         }
     }
+
+    fn lender(&self) -> Option<&JobId> {
+        let StepKind::Swap { replaced, .. } = &self.kind else { return None };
+        replaced.as_ref()?.lender()
+    }
+
+    fn fill(&mut self, loan: Loan) {
+        if let StepKind::Swap { replaced: Some(held), .. } = &mut self.kind {
+            held.fill(loan);
+        }
+    }
+}
+
+impl Paged for LastRemakes {
+    type Owner = TableId;
+
+    fn own_folder(table: &TableId) -> String {
+        format!("in/{table}/remade")
+    }
+
+    fn page_folder(table: &TableId) -> String {
+        format!("in/{table}/paged-remakes")
+    }
+
+    fn shelf(pages: &OpenPages) -> &Shelf<Self> {
+        &pages.remakes
+    }
+
+    /// A list grows with each recipe, and a page must not.
+    fn numbers(&self) -> Option<Numbers> {
+        (self.0.len() <= 4).then(Numbers::default)
+    }
+
+    fn relocate(&mut self, _: u64, _: Numbers) {}
 }

@@ -1,18 +1,24 @@
-//! The records that there is one of for each bundle or version: jobs, partitions and undo steps.
+//! The records that there is one of for each bundle or version: jobs, partitions, undo steps and
+//! lists of remakes.
 //!
-//! Most name no file, and differ from their neighbours only in a few numbers. A [page](page) holds those in
+//! Most name no file [of their own](loans), and differ from their neighbours only in a few numbers. A [page](page) holds those in
 //! a few bits each. Any other has a record of its own, and its page says so. So a large record is never
 //! rewritten for a neighbour's sake, and one that is absent costs no read.
 //!
 //! Rules see whole records, one at a time, and cannot tell which way one is stored.
 
 mod kinds;
+mod loans;
 mod page;
 mod shelf;
 
 use std::fmt;
 use std::ops::Range;
 
+use rebundle_model::JobId;
+use rebundle_model::state::Change;
+
+use self::loans::Loan;
 use self::page::Numbers;
 pub use self::page::PageCells;
 pub use self::shelf::OpenPages;
@@ -21,6 +27,9 @@ use crate::state::records::Stored;
 use crate::state::store::{Address, Addresses};
 use crate::state::thresholds::page_size;
 use crate::{Records, Result};
+
+/// A scan passes about this many records in the time that it takes to look one up.
+pub const SCANNED_PER_LOOKUP: u64 = 8;
 
 pub trait Paged: Stored + Clone + PartialEq {
     type Owner: Clone + Ord;
@@ -38,6 +47,14 @@ pub trait Paged: Stored + Clone + PartialEq {
 
     /// Makes it the record of that place, with those numbers.
     fn relocate(&mut self, place: u64, numbers: Numbers);
+
+    /// The earlier job whose files it may name.
+    fn lender(&self) -> Option<&JobId> {
+        None
+    }
+
+    /// Makes it name these, if it has a lender.
+    fn fill(&mut self, _: Loan) {}
 }
 
 /// Where one record is.
@@ -80,13 +97,40 @@ pub fn pages_of<T: Paged>(slots: &[Slot<T>]) -> impl Iterator<Item = String> {
     shelf::pages_of(slots).into_iter().map(|(owner, number)| page_key::<T>(&owner, number))
 }
 
-fn with_shelf<T: Paged, R: Records + ?Sized, A>(
-    records: &R,
-    work: impl FnOnce(&Shelf<T>) -> A,
-) -> A {
+impl OpenPages {
+    /// Reads all that these need, in a few round trips.
+    pub fn open<T: Paged, R: Records + ?Sized>(
+        &self,
+        records: &R,
+        slots: &[Slot<T>],
+    ) -> Result<()> {
+        let shelf = T::shelf(self);
+        shelf.open(records, slots)?;
+        let lenders = slots.iter().filter_map(|it| Some(loans::slot(&shelf.lender(it)?)));
+        self.jobs.open(records, &Vec::from_iter(lenders))
+    }
+
+    fn get<T: Paged, R: Records + ?Sized>(&self, records: &R, slot: &Slot<T>) -> Result<Option<T>> {
+        T::shelf(self).get(records, slot)?.map(|it| loans::whole(self, records, it)).transpose()
+    }
+
+    /// Returns the change to its own record, if it has or had one.
+    pub fn set<T: Paged>(
+        &self,
+        records: &dyn Records,
+        slot: &Slot<T>,
+        record: Option<T>,
+    ) -> Result<Option<Change>> {
+        let with_files = record.as_ref().filter(|it| it.numbers().is_none());
+        let bare = with_files.and_then(|it| loans::bare(self, it));
+        T::shelf(self).set(records, slot, record, bare)
+    }
+}
+
+fn with_pages<R: Records + ?Sized, A>(records: &R, work: impl FnOnce(&OpenPages) -> A) -> A {
     match records.open_pages() {
-        Some(pages) => work(T::shelf(pages)),
-        None => work(&Shelf::default()),
+        Some(pages) => work(pages),
+        None => work(&OpenPages::default()),
     }
 }
 
@@ -94,14 +138,14 @@ impl<T: Paged> Address for Slot<T> {
     type Record = T;
 
     fn read<R: Records + ?Sized>(records: &R, slots: &[Self]) -> Result<Vec<Option<T>>> {
-        with_shelf(records, |shelf| {
-            shelf.open(records, slots)?;
-            slots.iter().map(|slot| shelf.get(records, slot)).collect()
+        with_pages(records, |pages| {
+            pages.open(records, slots)?;
+            slots.iter().map(|slot| pages.get(records, slot)).collect()
         })
     }
 
     fn read_one<R: Records + ?Sized>(&self, records: &R) -> Result<Option<T>> {
-        with_shelf(records, |shelf| shelf.get(records, self))
+        with_pages(records, |pages| pages.get(records, self))
     }
 }
 
@@ -113,7 +157,10 @@ impl<T: Paged> Slots<T> {
         limit: usize,
         own_limit: usize,
     ) -> Result<Vec<T>> {
-        with_shelf(records, |shelf| shelf.scan(records, self, limit, own_limit))
+        with_pages(records, |pages| {
+            let found = T::shelf(pages).scan(records, self, limit, own_limit)?;
+            loans::all_whole(pages, records, found)
+        })
     }
 }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::Paged;
+use super::shelf::Found;
 use crate::state::thresholds::page_size;
 
 /// Keeps a page small where each bundle has another run. A record of any further shape has its own key.
@@ -26,13 +27,14 @@ pub type Numbers = [u64; 3];
 struct Cell {
     kind: usize,
     numbers: Numbers,
+    is_bare: bool,
 }
 
 pub enum Entry<T> {
     Absent,
     /// It has a record of its own.
     Own,
-    Light(T),
+    Light(Found<T>),
 }
 
 #[derive(Clone, Deserialize)]
@@ -56,6 +58,9 @@ pub struct PageCells {
     /// Only of the cells that name a shape. Zeros at the end are left out.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     numbers: Vec<Vec<(i64, usize)>>,
+    /// Likewise, 1 for each that is [bare](super::loans).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    bare: Vec<(i64, usize)>,
 }
 
 impl<T> Default for Page<T> {
@@ -77,51 +82,52 @@ impl<T: Paged> Page<T> {
         self.cell(place).kind == OWN
     }
 
+    pub fn is_bare(&self, place: u64) -> bool {
+        self.cell(place).is_bare
+    }
+
     pub fn get(&self, place: u64) -> Entry<T> {
         match self.cell(place) {
             Cell { kind: ABSENT, .. } => Entry::Absent,
             Cell { kind: OWN, .. } => Entry::Own,
-            Cell { kind, numbers } => {
+            Cell { kind, numbers, is_bare } => {
                 let mut record = self.shapes[kind - FIRST_SHAPE].clone();
                 record.relocate(place, numbers);
-                Entry::Light(record)
+                Entry::Light(Found { record, is_bare })
             }
         }
     }
 
-    /// Gives the record back if it needs a key of its own.
-    pub fn set(&mut self, place: u64, record: Option<T>) -> Option<T> {
+    pub fn clear(&mut self, place: u64) {
         let at = offset(place);
         self.cells.resize(self.cells.len().max(at + 1), Cell::default());
         self.cells[at] = Cell::default();
-        let mut record = record?;
-        if let Some(numbers) = record.numbers() {
-            let whole = cfg!(debug_assertions).then(|| record.clone());
-            record.relocate(0, Numbers::default());
-            if let Some(kind) = self.kind_of(&record) {
-                self.cells[at] = Cell { kind, numbers };
-                debug_assert!(
-                    matches!(self.get(place), Entry::Light(it) if Some(&it) == whole.as_ref())
-                );
-                return None;
-            }
-            record.relocate(place, numbers);
-        }
-        self.cells[at].kind = OWN;
-        Some(record)
+    }
+
+    /// Says whether the page has taken it. If not, it needs a key of its own.
+    pub fn set(&mut self, place: u64, record: &T, is_bare: bool) -> bool {
+        self.clear(place);
+        let light = record.numbers().and_then(|numbers| {
+            let mut shape = record.clone();
+            shape.relocate(0, Numbers::default());
+            Some(Cell { kind: self.kind_of(shape)?, numbers, is_bare })
+        });
+        self.cells[offset(place)] = light.unwrap_or(Cell { kind: OWN, ..Cell::default() });
+        debug_assert!(!matches!(self.get(place), Entry::Light(it) if it.record != *record));
+        light.is_some()
     }
 
     /// None if the shape is new, and there is no room for it.
-    fn kind_of(&mut self, shape: &T) -> Option<usize> {
-        if let Some(known) = self.shapes.iter().rposition(|it| it == shape) {
+    fn kind_of(&mut self, shape: T) -> Option<usize> {
+        if let Some(known) = self.shapes.iter().rposition(|it| *it == shape) {
             return Some(FIRST_SHAPE + known);
         }
-        let most = MAX_SHAPES.min(page_size().div_ceil(2)) as usize;
+        let most = MAX_SHAPES.min(page_size() / 2) as usize;
         if self.shapes.len() >= most {
             self.drop_unused_shapes();
         }
         (self.shapes.len() < most).then(|| {
-            self.shapes.push(shape.clone());
+            self.shapes.push(shape);
             FIRST_SHAPE + self.shapes.len() - 1
         })
     }
@@ -143,8 +149,10 @@ impl<T: Paged> Page<T> {
         let column = |at| pack(light().map(|it| it.numbers[at]));
         let mut numbers = (0..Numbers::default().len()).map(column).collect_vec();
         while numbers.pop_if(|column| column.iter().all(|it| it.0 == 0)).is_some() {}
+        let bare = pack(light().map(|it| it.is_bare.into()));
+        let bare = if light().any(|it| it.is_bare) { bare } else { Vec::new() };
         let kinds = pack(cells.iter().map(|it| it.kind as u64));
-        Some(StoredPage { shapes: self.shapes, cells: PageCells { kinds, numbers } })
+        Some(StoredPage { shapes: self.shapes, cells: PageCells { kinds, numbers, bare } })
     }
 }
 
@@ -152,14 +160,18 @@ impl<T> TryFrom<StoredPage<T>> for Page<T> {
     type Error = &'static str;
 
     fn try_from(StoredPage { shapes, cells }: StoredPage<T>) -> Result<Self, Self::Error> {
-        let PageCells { kinds, numbers } = cells;
+        let PageCells { kinds, numbers, bare } = cells;
         let kinds = unpack(&kinds).take(page_size() as usize + 1);
         let mut cells = kinds.map(|it| Cell { kind: it as usize, ..Cell::default() }).collect_vec();
         let light = cells.iter().filter(|it| it.kind >= FIRST_SHAPE).count();
         if cells.len() as u64 > page_size()
             || cells.iter().any(|it| it.kind >= FIRST_SHAPE + shapes.len())
             || numbers.len() > Numbers::default().len()
-            || numbers.iter().any(|column| unpack(column).take(light + 1).count() != light)
+            || numbers
+                .iter()
+                .chain([&bare])
+                .filter(|it| !it.is_empty())
+                .any(|column| unpack(column).take(light + 1).count() != light)
         {
             return Err("its cells do not fit the page");
         }
@@ -167,6 +179,8 @@ impl<T> TryFrom<StoredPage<T>> for Page<T> {
             let light = cells.iter_mut().filter(|it| it.kind >= FIRST_SHAPE);
             zip(light, unpack(column)).for_each(|(cell, number)| cell.numbers[at] = number);
         }
+        let light = cells.iter_mut().filter(|it| it.kind >= FIRST_SHAPE);
+        zip(light, unpack(&bare)).for_each(|(cell, bare)| cell.is_bare = bare == 1);
         Ok(Self { shapes, cells })
     }
 }

@@ -5,39 +5,66 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::ops::Range;
 
-use itertools::Itertools;
-use rebundle_model::Problem;
+use itertools::{Itertools, chain};
 use rebundle_model::state::Change;
+use rebundle_model::{JobId, Problem};
 
 use super::page::{Entry, Page};
 use super::{PageId, Paged, Slot, Slots, own_key, page_key};
 use crate::state::records::{Held, Jobs, Step};
+use crate::state::remakes::LastRemakes;
 use crate::state::store::Typed;
 use crate::state::thresholds::page_size;
 use crate::{Records, Result};
 
 /// A scan waits for the store, so this many records of a range are looked up instead.
-const MOST_LOOKED_UP: usize = 8;
+pub(super) const MOST_LOOKED_UP: usize = 8;
 
 #[derive(Default)]
 pub struct OpenPages {
     pub(super) jobs: Shelf<Jobs>,
     pub(super) partitions: Shelf<Held>,
     pub(super) steps: Shelf<Step>,
+    pub(super) remakes: Shelf<LastRemakes>,
 }
 
 impl OpenPages {
     pub fn have_changed(&self) -> bool {
-        self.jobs.has_changed() || self.partitions.has_changed() || self.steps.has_changed()
+        let Self { jobs, partitions, steps, remakes } = self;
+        jobs.has_changed()
+            || partitions.has_changed()
+            || steps.has_changed()
+            || remakes.has_changed()
     }
 
     pub fn into_changes(self) -> impl Iterator<Item = Change> {
-        let Self { jobs, partitions, steps } = self;
-        jobs.into_changes().chain(partitions.into_changes()).chain(steps.into_changes())
+        let Self { jobs, partitions, steps, remakes } = self;
+        chain!(
+            jobs.into_changes(),
+            partitions.into_changes(),
+            steps.into_changes(),
+            remakes.into_changes()
+        )
     }
 }
 
 pub struct Shelf<T: Paged>(RefCell<BTreeMap<PageId<T>, Open<T>>>);
+
+pub struct Found<T> {
+    pub record: T,
+    /// It lacks its [lender's](super::loans) files.
+    pub is_bare: bool,
+}
+
+impl<T: Paged> Found<T> {
+    fn whole(record: T) -> Self {
+        Self { record, is_bare: false }
+    }
+
+    pub fn lender(&self) -> Option<&JobId> {
+        self.record.lender().filter(|_| self.is_bare)
+    }
+}
 
 struct Open<T> {
     page: Page<T>,
@@ -58,7 +85,7 @@ pub(super) fn pages_of<T: Paged>(slots: &[Slot<T>]) -> BTreeSet<PageId<T>> {
 
 impl<T: Paged> Shelf<T> {
     /// Reads all that these need, in two round trips at most.
-    pub fn open<R: Records + ?Sized>(&self, records: &R, slots: &[Slot<T>]) -> Result<()> {
+    pub(super) fn open<R: Records + ?Sized>(&self, records: &R, slots: &[Slot<T>]) -> Result<()> {
         self.open_pages(records, pages_of(slots))?;
         let mut pages = self.0.borrow_mut();
         let is_unread = |slot: &&Slot<T>| {
@@ -95,40 +122,51 @@ impl<T: Paged> Shelf<T> {
         Ok(())
     }
 
+    /// None if that would take a read.
+    pub(super) fn known(&self, slot: &Slot<T>) -> Option<Option<Found<T>>> {
+        let pages = self.0.borrow();
+        let Open { page, own, .. } = pages.get(&slot.page())?;
+        match page.get(slot.place) {
+            Entry::Absent => Some(None),
+            Entry::Own => Some(Some(Found::whole(own.get(&slot.place)?.clone()))),
+            Entry::Light(found) => Some(Some(found)),
+        }
+    }
+
     pub(super) fn get<R: Records + ?Sized>(
         &self,
         records: &R,
         slot: &Slot<T>,
-    ) -> Result<Option<T>> {
-        let known = || {
-            let pages = self.0.borrow();
-            let Open { page, own, .. } = pages.get(&slot.page())?;
-            match page.get(slot.place) {
-                Entry::Absent => Some(None),
-                Entry::Own => own.get(&slot.place).cloned().map(Some),
-                Entry::Light(record) => Some(Some(record)),
-            }
-        };
-        if let Some(record) = known() {
-            return Ok(record);
+    ) -> Result<Option<Found<T>>> {
+        if let Some(found) = self.known(slot) {
+            return Ok(found);
         }
         self.open(records, std::slice::from_ref(slot))?;
-        Ok(known().expect("it has been read"))
+        Ok(self.known(slot).expect("it has been read"))
     }
 
-    /// Returns the change to its own record, if it has or had one.
-    pub fn set(
+    /// Of an open one, if it is bare.
+    pub(super) fn lender(&self, slot: &Slot<T>) -> Option<JobId> {
+        let is_bare = self.0.borrow()[&slot.page()].page.is_bare(slot.place);
+        is_bare.then(|| self.known(slot)??.lender().cloned())?
+    }
+
+    /// The page gets its `bare` form, if it has one. Returns any change to a record of its own.
+    pub(super) fn set(
         &self,
         records: &dyn Records,
         slot: &Slot<T>,
         record: Option<T>,
+        bare: Option<T>,
     ) -> Result<Option<Change>> {
         let id = slot.page();
         self.open_pages(records, [id.clone()])?;
         let mut pages = self.0.borrow_mut();
         let Open { page, own, has_changed } = pages.get_mut(&id).expect("it is open");
         let was_own = page.is_own(slot.place);
-        let Some(record) = page.set(slot.place, record) else {
+        page.clear(slot.place);
+        let is_own = |it: &T| !page.set(slot.place, bare.as_ref().unwrap_or(it), bare.is_some());
+        let Some(record) = record.filter(is_own) else {
             *has_changed = true;
             own.remove(&slot.place);
             return Ok(was_own.then(|| Change::delete(slot.to_string())));
@@ -146,16 +184,18 @@ impl<T: Paged> Shelf<T> {
         Slots { owner, places }: &Slots<T>,
         limit: usize,
         own_limit: usize,
-    ) -> Result<Vec<T>> {
+    ) -> Result<Vec<Found<T>>> {
         let (size, mut found, mut own) = (page_size(), Vec::new(), Vec::new());
         let mut left = places.start / size..places.end.div_ceil(size);
-        'pages: while !left.is_empty() && found.len() < limit && own.len() < own_limit {
+        let mut reads = 0;
+        'pages: while !left.is_empty() && found.len() < limit && reads < own_limit {
             let count = ((limit - found.len()) / size as usize).saturating_add(2);
             for (number, page) in self.next_pages(records, owner, &mut left, count)? {
                 for place in places.start.max(number * size)..places.end.min((number + 1) * size) {
-                    if found.len() == limit || own.len() == own_limit {
+                    if found.len() == limit || reads == own_limit {
                         break 'pages;
                     }
+                    reads += usize::from(page.is_own(place) || page.is_bare(place));
                     match page.get(place) {
                         Entry::Absent => {}
                         Entry::Light(record) => found.push(Some(record)),
@@ -167,7 +207,7 @@ impl<T: Paged> Shelf<T> {
                 }
             }
         }
-        let mut own = own_records(records, owner, &own)?.into_iter();
+        let mut own = own_records(records, owner, &own)?.into_iter().map(Found::whole);
         Ok(found.into_iter().map(|it| it.or_else(|| own.next()).expect("each was read")).collect())
     }
 
