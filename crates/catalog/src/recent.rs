@@ -3,6 +3,9 @@
 //! A commit's records are read three times: ahead of the core, to choose the files to check, and to
 //! decide. A read of the state visits many tables, and was most of the catalog's work. A kept value
 //! is used only if no write to its key can have landed since the read began. A write replaces it.
+//!
+//! Short scans are kept likewise, until a write to their folder. Each request repeats those of its runs'
+//! histories, and a scan waits for the store.
 
 use std::hash::{BuildHasher, RandomState};
 use std::num::NonZeroUsize;
@@ -20,10 +23,14 @@ use crate::stored::Stored;
 /// Four for each job of every request that can be under way, and as many again.
 const KEPT_RECORDS: NonZeroUsize = NonZeroUsize::new(32_768).unwrap();
 const LARGEST_KEPT_BYTES: usize = 8 << 10;
-/// Keys share this many notes of their last write. Sharing one only costs a needless read.
+const KEPT_SCANS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+const LARGEST_KEPT_SCAN_BYTES: usize = 64 << 10;
+/// Keys and folders share this many notes of their last write. Sharing one only costs a needless read.
 const WRITE_NOTES: usize = 1 << 20;
 
 type Value = Option<Vec<u8>>;
+/// Its keys and limit.
+type Scan = (Range<String>, usize);
 
 pub struct Recent {
     state: State,
@@ -59,7 +66,14 @@ impl Records for Recent {
     }
 
     fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {
-        Stored::Latest(self.state.clone()).scan(range, limit)
+        let scan = (range, limit);
+        if let Some(found) = self.kept.lock().get_scan(&scan) {
+            return Ok(found);
+        }
+        let durable = *self.state.durable().borrow();
+        let found = Stored::Latest(self.state.clone()).scan(scan.0.clone(), limit)?;
+        self.kept.lock().keep_scan(scan, &found, durable);
+        Ok(found)
     }
 
     fn damaged(&self, evidence: String) -> Problem {
@@ -70,6 +84,7 @@ impl Records for Recent {
 struct Kept {
     /// Each with the ticket that was durable when its read began, or that of its write.
     values: LruCache<String, (Value, Ticket)>,
+    scans: LruCache<Scan, (Vec<Record>, Ticket)>,
     last_writes: Vec<Ticket>,
     hasher: RandomState,
 }
@@ -78,6 +93,7 @@ impl Kept {
     fn new() -> Self {
         Self {
             values: LruCache::new(KEPT_RECORDS),
+            scans: LruCache::new(KEPT_SCANS),
             last_writes: vec![Ticket::default(); WRITE_NOTES],
             hasher: RandomState::new(),
         }
@@ -90,6 +106,7 @@ impl Kept {
     fn note_writes(&mut self, ticket: Ticket, changes: &[Change]) {
         for Change { key, value } in changes {
             *self.last_write(key) = ticket;
+            key.match_indices('/').for_each(|(at, _)| *self.last_write(&key[..=at]) = ticket);
             // Such as a table or a summary, which the next request reads again.
             if let Some(kept) = self.values.peek_mut(key).filter(|_| is_small(value)) {
                 *kept = (value.clone(), ticket);
@@ -108,6 +125,25 @@ impl Kept {
         let (value, durable) = self.values.get(key)?;
         (written <= *durable).then(|| value.clone())
     }
+
+    fn keep_scan(&mut self, scan: Scan, found: &[Record], durable: Ticket) {
+        let bytes: usize = found.iter().map(|(key, value)| key.len() + value.len()).sum();
+        if bytes <= LARGEST_KEPT_SCAN_BYTES {
+            self.scans.put(scan, (found.to_vec(), durable));
+        }
+    }
+
+    fn get_scan(&mut self, scan: &Scan) -> Option<Vec<Record>> {
+        let written = *self.last_write(folder_of(&scan.0)?);
+        let (found, durable) = self.scans.get(scan)?;
+        (written <= *durable).then(|| found.clone())
+    }
+}
+
+/// The deepest that has all these keys, with its `/`. The character after that is `0`.
+fn folder_of(Range { start, end }: &Range<String>) -> Option<&str> {
+    let mut ends = start.rmatch_indices('/').map(|(at, _)| at);
+    ends.find(|at| **end <= *format!("{}0", &start[..*at])).map(|at| &start[..=at])
 }
 
 fn is_small(value: &Value) -> bool {
@@ -132,5 +168,24 @@ mod tests {
         // A slow read, which began before the write landed, ends last.
         kept.keep("key".into(), &old, Ticket(4));
         assert_eq!(kept.get("key"), None);
+    }
+
+    #[test]
+    fn a_scan_is_used_only_if_every_write_to_its_folder_was_durable_before_it() {
+        let cases = [
+            ("a/b/1", "a/b/9", "a/b/5", false),
+            ("a/b/1", "a/b/9", "a/b/5/deeper", false),
+            ("a/b/1", "a/b/9", "a/c/5", true),
+            ("a/b/", "a/b0", "a/b/5", false),
+            ("a/b/", "a/b0", "a/c/5", true),
+            ("a/b/1", "a/c/9", "a/c/5", false),
+            ("a/b/1", "b/", "elsewhere", false),
+        ];
+        for (start, end, written, is_used) in cases {
+            let (mut kept, scan) = (Kept::new(), (start.to_owned()..end.to_owned(), 9));
+            kept.note_writes(Ticket(5), &[Change::delete(written.into())]);
+            kept.keep_scan(scan.clone(), &[], Ticket(4));
+            assert_eq!(kept.get_scan(&scan).is_some(), is_used, "{scan:?} after {written}");
+        }
     }
 }
