@@ -85,7 +85,7 @@ pub async fn refuse_damaged_predecessor(
 ) -> Result<()> {
     let subject = name.clone();
     let held = shared.read(move |records| match restore::predecessor(records, &subject)? {
-        Some(old) => read::partitions(records, &old, old.version, read::EVERY_BUNDLE),
+        Some(old) => read::partitions_with_files(records, &old, old.version, read::EVERY_BUNDLE),
         None => Ok(Vec::new()),
     });
     let files =

@@ -232,8 +232,7 @@ fn changed_groups(
         Some(None) => return Ok(BTreeMap::new()),
         None => read::EVERY_BUNDLE,
     };
-    let mut held = read::partitions(records, table, version, span)?;
-    held.retain(|held| held.content.as_ref().is_some_and(|content| !content.files.is_empty()));
+    let held = read::partitions_with_files(records, table, version, span)?;
     let mut groups = held.into_iter().into_group_map_by(|held| Group::of(held.job.bundle));
     Ok(match changed {
         Some(all) => {

@@ -42,7 +42,8 @@ pub fn expire(txn: &mut Txn, id: TableId, retention: Duration) -> Result<Answer>
     let at_once =
         if matches!(table.kind, TableKind::Imported(_)) { 1 } else { lowered(STEPS_AT_ONCE) };
     let last = TableVersion(table.version.0.min(table.oldest.0 + at_once as u64));
-    let mut steps = keys::steps(id, table.oldest, last).first(txn, at_once, RECORDS_AT_ONCE)?;
+    let mut steps =
+        keys::steps(id, table.oldest, last).take_first(txn, at_once, RECORDS_AT_ONCE)?;
     let at_once = steps.len();
     steps.extend(txn.find(&keys::step(id, TableVersion(table.oldest.0 + at_once as u64 + 1)))?);
     steps.truncate(steps.iter().take_while(|step| step.at + retention <= txn.now).count());

@@ -5,7 +5,6 @@ use rebundle_model::{BundleSet, RunId};
 use crate::state::keys;
 use crate::state::long_reads::long_read;
 use crate::state::records::{Progress, Run};
-use crate::state::store::Typed;
 use crate::{Records, Result};
 
 /// The bundles in which undoing a run may matter. Where it was superseded, it may be what keeps
@@ -21,7 +20,9 @@ pub(crate) fn of(
     }
     let (subject, id) = (("reach", id, progress.settled), id.clone());
     long_read(records, run.bundles.len(), subject, move |records| {
-        let jobs = records.all(keys::jobs_of(&id))?;
-        Ok(jobs.iter().filter(|jobs| jobs.is_settled()).map(|jobs| jobs.bundle).collect())
+        let mut settled = Vec::new();
+        keys::jobs_of(&id)
+            .for_each(records, |it| settled.extend(it.is_settled().then_some(it.bundle)))?;
+        Ok(settled.into_iter().collect())
     })
 }

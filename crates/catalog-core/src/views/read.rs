@@ -21,7 +21,7 @@ use crate::lineage::history::{Bases, History};
 use crate::lineage::{coverage, stale};
 use crate::state::marks::Input;
 use crate::state::records::{
-    FinishedRun, Held, Jobs, Run, Standing, Step, StepKind, Table, TableKind,
+    Content, FinishedRun, Held, Jobs, Run, Standing, Step, StepKind, Table, TableKind,
 };
 use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
@@ -100,7 +100,7 @@ pub fn listing(
     if matches!(table.kind, TableKind::Imported(_)) {
         return coverage::import_listing(records, id, version);
     }
-    let held = partitions(records, &table, version, EVERY_BUNDLE)?;
+    let held = partitions_with_files(records, &table, version, EVERY_BUNDLE)?;
     let coverage = coverage::at(records, &table, version, &summaries::every_bundle())?;
     let files = held.into_iter().filter_map(|held| held.content).flat_map(|content| content.files);
     Ok(Listing::new(&coverage, files.map(|file| file.as_source(data_bucket)).collect()))
@@ -118,7 +118,7 @@ pub fn files_in(
         return listings::files_in(records, id, version, blocks);
     }
     let bundles = BundleId::of_block(blocks.start)..BundleId(BundleId::of_block(blocks.end).0 + 1);
-    let held = partitions(records, &table, version, bundles)?;
+    let held = partitions_with_files(records, &table, version, bundles)?;
     let files = held.into_iter().filter_map(|held| held.content).flat_map(|content| content.files);
     let inside = files.filter(|file| file.blocks.overlaps(blocks));
     Ok(inside.map(|file| file.as_source(data_bucket)).collect())
@@ -133,12 +133,40 @@ pub fn partitions(
     version: TableVersion,
     bundles: Range<BundleId>,
 ) -> Result<Vec<Held>> {
-    let undo = swaps_after(records, table, version)?;
-    let current = held(records, table.id, bundles.clone())?;
-    let mut held: BTreeMap<_, _> =
-        current.into_iter().map(|held| (held.job.bundle, Some(held))).collect();
-    held.extend(undo.into_iter().rev().filter(|(bundle, _)| bundles.contains(bundle)));
-    Ok(held.into_values().flatten().filter(|held| held.content.is_some()).collect())
+    partitions_where(records, table, version, bundles, |_| true)
+}
+
+/// Those of them that have files.
+pub fn partitions_with_files(
+    records: &dyn Records,
+    table: &Table,
+    version: TableVersion,
+    bundles: Range<BundleId>,
+) -> Result<Vec<Held>> {
+    partitions_where(records, table, version, bundles, |it| !it.files.is_empty())
+}
+
+fn partitions_where(
+    records: &dyn Records,
+    table: &Table,
+    version: TableVersion,
+    bundles: Range<BundleId>,
+    is_wanted: fn(&Content) -> bool,
+) -> Result<Vec<Held>> {
+    let (mut found, mut swapped) = (Vec::new(), BTreeSet::new());
+    let mut take = |held: Option<Held>| {
+        found.extend(held.filter(|it| it.content.as_ref().is_some_and(is_wanted)))
+    };
+    swaps_after(records, table, version, |bundle, replaced| {
+        if bundles.contains(&bundle) && swapped.insert(bundle) {
+            take(replaced);
+        }
+    })?;
+    keys::partitions(table.id, bundles).for_each(records, |held| {
+        take(Some(held).filter(|it| !swapped.contains(&it.job.bundle)))
+    })?;
+    found.sort_by_key(|held| held.job.bundle);
+    Ok(found)
 }
 
 /// What a target's bundles hold now, also those that a rollback has made absent.
@@ -162,25 +190,26 @@ pub fn changed_since(
     table: &Table,
     version: TableVersion,
 ) -> Result<BTreeSet<BundleId>> {
-    Ok(swaps_after(records, table, version)?.into_iter().map(|(bundle, _)| bundle).collect())
+    let mut changed = BTreeSet::new();
+    swaps_after(records, table, version, |bundle, _| _ = changed.insert(bundle))?;
+    Ok(changed)
 }
 
-/// Each swap's bundle and what it replaced, oldest first.
+/// Visits each swap's bundle and what it replaced, oldest first.
 fn swaps_after(
     records: &dyn Records,
     table: &Table,
     version: TableVersion,
-) -> Result<Vec<(BundleId, Option<Held>)>> {
+    mut visit: impl FnMut(BundleId, Option<Held>),
+) -> Result<()> {
     if !table.retains(version) {
         return Err(expired(version));
     }
-    let steps = records.all(keys::steps(table.id, version, table.version))?.into_iter();
-    let swaps = steps.filter_map(|step| match step.kind {
-        StepKind::Swap { bundle, replaced } => Some((bundle, replaced)),
-        StepKind::Repair { files_of, replaced } => Some((files_of.bundle, Some(replaced?))),
-        StepKind::Columns | StepKind::Import => None,
-    });
-    Ok(swaps.collect())
+    keys::steps(table.id, version, table.version).for_each(records, |step| match step.kind {
+        StepKind::Swap { bundle, replaced } => visit(bundle, replaced),
+        StepKind::Repair { files_of, replaced: held @ Some(_) } => visit(files_of.bundle, held),
+        StepKind::Repair { .. } | StepKind::Columns | StepKind::Import => {}
+    })
 }
 
 /// The retained versions at which a run finished, oldest first.
@@ -229,10 +258,11 @@ pub fn job(records: &dyn Records, job: &JobId) -> Result<JobStatus> {
 pub fn replaced(records: &dyn Records, id: &RunId) -> Result<Vec<Written>> {
     let run = run(records, id)?;
     let was_committed = |outcome: &Outcome| matches!(outcome, Outcome::Committed { .. });
-    let committed: BundleSet = (records.all(keys::jobs_of(id))?.iter())
-        .filter(|jobs| jobs.generations.iter().any(|job| was_committed(&job.outcome)))
-        .map(|jobs| jobs.bundle)
-        .collect();
+    let mut committed = Vec::new();
+    keys::jobs_of(id).for_each(records, |Jobs { bundle, generations, .. }| {
+        committed.extend(generations.iter().any(|it| was_committed(&it.outcome)).then_some(bundle));
+    })?;
+    let committed = BundleSet::from_iter(committed);
     let mut held = summaries::held(records, run.opened.table, &committed)?;
     let id = run.repairs.as_ref().unwrap_or(id);
     held.retain(|it| ![&it.by.holder, it.maker()].contains(&id));

@@ -76,8 +76,8 @@ pub(super) fn all_whole<T: Paged, R: Records + ?Sized>(
         if bundles.len() > MOST_LOOKED_UP
             && last.0 - first.0 < bundles.len() as u64 * SCANNED_PER_LOOKUP
         {
-            let range = keys::jobs_in(run, *first..BundleId(last.0 + 1));
-            let all = pages.jobs.scan(records, &range, usize::MAX, usize::MAX)?.into_iter();
+            let mut range = keys::jobs_in(run, *first..BundleId(last.0 + 1));
+            let all = pages.jobs.scan(records, &mut range, usize::MAX, usize::MAX)?.into_iter();
             scanned.extend(all.map(|it| ((run.clone(), it.record.bundle), it.record)));
         } else {
             sparse.extend(bundles.iter().map(|it| keys::jobs(run, *it)));

@@ -25,11 +25,13 @@ pub use self::shelf::OpenPages;
 use self::shelf::Shelf;
 use crate::state::records::Stored;
 use crate::state::store::{Address, Addresses};
-use crate::state::thresholds::page_size;
+use crate::state::thresholds::{lowered, page_size};
 use crate::{Records, Result};
 
 /// A scan passes about this many records in the time that it takes to look one up.
 pub const SCANNED_PER_LOOKUP: u64 = 8;
+
+const RECORDS_AT_ONCE: usize = 16_384;
 
 pub trait Paged: Stored + Clone + PartialEq {
     type Owner: Clone + Ord;
@@ -150,9 +152,9 @@ impl<T: Paged> Address for Slot<T> {
 }
 
 impl<T: Paged> Slots<T> {
-    /// The first `limit`, but no more than `own_limit` of those that take a read each.
-    pub fn first<R: Records + ?Sized>(
-        &self,
+    /// Leaves the rest. It takes `limit`, but no more than `own_limit` of those that take a read each.
+    pub fn take_first<R: Records + ?Sized>(
+        &mut self,
         records: &R,
         limit: usize,
         own_limit: usize,
@@ -162,12 +164,25 @@ impl<T: Paged> Slots<T> {
             loans::all_whole(pages, records, found)
         })
     }
+
+    /// In order, with only a few in memory at once.
+    pub fn for_each(mut self, records: &dyn Records, mut visit: impl FnMut(T)) -> Result<()> {
+        let at_once = lowered(RECORDS_AT_ONCE);
+        loop {
+            let batch = self.take_first(records, at_once, at_once)?;
+            let is_last = batch.len() < at_once;
+            batch.into_iter().for_each(&mut visit);
+            if is_last {
+                return Ok(());
+            }
+        }
+    }
 }
 
 impl<T: Paged> Addresses for Slots<T> {
     type Record = T;
 
-    fn read<R: Records + ?Sized>(self, records: &R, limit: usize) -> Result<Vec<T>> {
-        self.first(records, limit, limit)
+    fn read<R: Records + ?Sized>(mut self, records: &R, limit: usize) -> Result<Vec<T>> {
+        self.take_first(records, limit, limit)
     }
 }

@@ -177,11 +177,11 @@ impl<T: Paged> Shelf<T> {
         Ok(Some(change))
     }
 
-    /// As [`Slots::first`]. It opens few pages, so that memory does not grow with the range.
+    /// As [`Slots::take_first`]. It opens few pages, so that memory does not grow with the range.
     pub(super) fn scan<R: Records + ?Sized>(
         &self,
         records: &R,
-        Slots { owner, places }: &Slots<T>,
+        Slots { owner, places }: &mut Slots<T>,
         limit: usize,
         own_limit: usize,
     ) -> Result<Vec<Found<T>>> {
@@ -195,6 +195,7 @@ impl<T: Paged> Shelf<T> {
                     if found.len() == limit || reads == own_limit {
                         break 'pages;
                     }
+                    places.start = place + 1;
                     reads += usize::from(page.is_own(place) || page.is_bare(place));
                     match page.get(place) {
                         Entry::Absent => {}
