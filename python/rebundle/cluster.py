@@ -11,6 +11,7 @@ from .shapes import (
     Apply,
     ApplyOptions,
     DeclareOptions,
+    Dialect,
     Diff,
     DryModel,
     Duration,
@@ -134,14 +135,17 @@ class Cluster:
         """Says of an import what its files cannot show, and returns all that is declared of it."""
         return cast(dict[str, Any], self._call("declare", name, **options))
 
-    def query(self, sql: str, *, allow_other_chain: bool = False) -> "pyarrow.Table":
+    def query(
+        self, sql: str, *, dialect: Dialect = "default", allow_other_chain: bool = False
+    ) -> "pyarrow.Table":
         """Runs one SELECT over whole tables on this machine, and returns all of its rows."""
         # Orchestrators import a task's modules often, and pyarrow is slow to load.
         import pyarrow.parquet
 
         with tempfile.TemporaryDirectory(prefix="rebundle-") as folder:
             out = Path(folder, "rows.parquet")
-            self._call("query", "-", given=sql, out=out, allow_other_chain=allow_other_chain)
+            options = {"dialect": dialect, "allow_other_chain": allow_other_chain}
+            self._call("query", "-", given=sql, out=out, **options)
             with pyarrow.parquet.ParquetFile(out) as file:
                 return file.read()
 

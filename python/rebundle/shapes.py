@@ -8,6 +8,7 @@ from typing import Any, Literal, NotRequired, TypedDict
 StrPath = str | PathLike[str]
 Blocks = str | range | Sequence[str | range]
 Duration = str | timedelta
+Dialect = Literal["default", "trino"]
 
 
 class RunOptions(TypedDict, total=False):
@@ -17,6 +18,7 @@ class RunOptions(TypedDict, total=False):
     sources: str | Sequence[str]
     blocks: Blocks | None
     abi: StrPath | Sequence[StrPath]
+    dialect: Dialect
     block_column: str
     priority: int
     task_timeout: Duration

@@ -51,7 +51,7 @@ pub use leaves::Leaves;
 pub use planner::PICKING;
 pub use rewrite::can_overflow;
 pub use spelling::{CANONICAL_HEX, canonical as canonical_hex};
-pub use typing::{ORDER_GUARD, OutputKinds, TableColumns};
+pub use typing::{Exact, ORDER_GUARD, OutputKinds, TableColumns, Words};
 
 /// Adds every function to `context`. `abis` maps a name to the text of an ABI JSON file.
 ///
@@ -86,7 +86,7 @@ pub async fn plan(
     planner::mark(&mut statement);
     let plan = simplify(session.statement_to_plan(statement).await?)?;
     mixed::refuse_mixed_unions(&plan)?;
-    typing::resolve(plan, tables)
+    typing::resolve(plan, tables, session.config().get_extension::<Exact>().map(|it| *it))
 }
 
 fn refuse(problem: Problem) -> DataFusionError {

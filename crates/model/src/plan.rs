@@ -30,6 +30,35 @@ impl Language {
     }
 }
 
+/// Whose rules a function's SQL follows.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    ToSchema,
+    strum::Display,
+    strum::EnumString,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Dialect {
+    #[default]
+    Default,
+    /// With Dune's additions.
+    Trino,
+}
+
+impl Dialect {
+    pub fn is_default(&self) -> bool {
+        *self == Self::Default
+    }
+}
+
 /// A function as the analyst wrote it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -46,15 +75,18 @@ pub struct Function {
     /// Holds each table that SQL names without one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub namespace: Option<String>,
+    /// Of its SQL, or of a Python function's `SOURCE`.
+    #[serde(default, skip_serializing_if = "Dialect::is_default")]
+    pub dialect: Dialect,
 }
 
 impl Function {
     pub fn new(language: Language, text: impl Into<String>) -> Self {
-        let (abis, params, namespace) = Default::default();
-        Self { language, text: text.into(), abis, params, namespace }
+        let (abis, params, namespace, dialect) = Default::default();
+        Self { language, text: text.into(), abis, params, namespace, dialect }
     }
 
-    /// A query with the same ABI files, parameters and namespace, such as its `SOURCE`.
+    /// A query with the same ABI files, parameters, namespace and dialect, such as its `SOURCE`.
     pub fn with_sql(&self, text: &str) -> Self {
         Self { language: Language::Sql, text: text.to_owned(), ..self.clone() }
     }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use rebundle_model::Problem;
 use rebundle_model::api::runs::MAX_FUNCTION_BYTES;
-use rebundle_model::plan::{Function, Language};
+use rebundle_model::plan::{Dialect, Function, Language};
 
 use crate::output::size;
 
@@ -39,6 +39,11 @@ pub fn language_of(path: &Path) -> Option<Language> {
         "py" => Some(Language::Python),
         _ => None,
     }
+}
+
+/// The value of `--dialect`.
+pub fn dialect(name: &str) -> Result<Dialect, &'static str> {
+    name.parse().map_err(|_| "the dialects are `default` and `trino`")
 }
 
 pub fn read_function(path: &Path, abi_files: &[PathBuf]) -> Result<Function, Problem> {

@@ -1,6 +1,7 @@
 //! Parses and plans exactly one `SELECT`, in a session that has no way to name a file.
 
 mod clock;
+mod trino;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use futures::FutureExt;
 use itertools::Itertools;
 use rebundle_abi::OutputKinds;
-use rebundle_model::plan::Function;
+use rebundle_model::plan::{Dialect, Function};
 use rebundle_model::schema::Columns;
 use rebundle_model::{Problem, TableName, UnixMillis};
 
@@ -49,16 +50,23 @@ pub struct Select {
     /// Where a name without one is looked up.
     namespace: String,
     patches: Patches,
+    /// In any but the default, the query is as it was written.
+    dialect: Dialect,
 }
 
 impl Select {
     pub fn parse(text: &str) -> Result<Self, Problem> {
-        Self::with(text, &BTreeMap::new(), None)
+        Self::with(text, &BTreeMap::new(), None, Dialect::Default)
     }
 
     /// With its parameters, and in its namespace.
     pub fn of(function: &Function) -> Result<Self, Problem> {
-        Self::with(&function.text, &function.params, function.namespace.as_deref())
+        Self::with(
+            &function.text,
+            &function.params,
+            function.namespace.as_deref(),
+            function.dialect,
+        )
     }
 
     /// The query that gives one expression for each row of a `table`. Positions in errors are those of the `text`.
@@ -86,14 +94,16 @@ impl Select {
         text: &str,
         params: &BTreeMap<String, String>,
         namespace: Option<&str>,
+        dialect: Dialect,
     ) -> Result<Self, Problem> {
         let namespace =
             TableName::checked_namespace(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE))?;
         let text = &as_shown(text);
         let patches = Patches::of(text)?;
         let tokens = rebundle_abi::tokenize(text).map_err(problem)?;
-        size::parsing(tokens, |tokens| {
-            Self::of_tokens(tokens, params, namespace.to_string(), patches)
+        size::parsing(tokens, |tokens| match dialect {
+            Dialect::Default => Self::of_tokens(tokens, params, namespace.to_string(), patches),
+            Dialect::Trino => Self::in_trino(tokens, params, namespace.to_string(), patches),
         })
     }
 
@@ -103,26 +113,15 @@ impl Select {
         namespace: String,
         patches: Patches,
     ) -> Result<Self, Problem> {
-        let mut parser = DFParserBuilder::new(tokens).build().map_err(problem)?;
-        let mut statements = parser.parse_statements().map_err(problem)?;
-        let Some(statement) = statements.pop_front() else {
-            return Err(only_select("the SQL is empty"));
-        };
-        if !statements.is_empty() {
-            return Err(only_select(format!("the SQL has {} statements", statements.len() + 1)));
-        }
-        let mut query = match statement {
-            Statement::Statement(inner) if matches!(*inner, ast::Statement::Query(_)) => *inner,
-            other => {
-                let text = other.to_string();
-                let verb = text.split_whitespace().next().unwrap_or_default();
-                let problem = only_select(format!("`{verb}` is not allowed"));
-                return Err(match verb {
-                    "SHOW" | "DESCRIBE" | "DESC" => problem.hint(LOOKING_HINT),
-                    _ => problem,
-                });
-            }
-        };
+        Self::of_query(only_query(DFParserBuilder::new(tokens))?, params, namespace, patches)
+    }
+
+    fn of_query(
+        mut query: ast::Statement,
+        params: &BTreeMap<String, String>,
+        namespace: String,
+        patches: Patches,
+    ) -> Result<Self, Problem> {
         size::check(&mut query)?;
         params::bind(&mut query, params)?;
         borrowed::write_out(&mut query)?;
@@ -136,7 +135,7 @@ impl Select {
             .filter(|table| table.schema().is_some() || !functions.contains(table.table()))
             .map(|table| Ok((table.clone(), table_name(&table, &namespace)?)))
             .collect::<Result<_, Problem>>()?;
-        Ok(Self { query, tables, namespace, patches })
+        Ok(Self { query, tables, namespace, patches, dialect: Dialect::Default })
     }
 
     /// The tables that it reads, in order of name, each once.
@@ -192,15 +191,22 @@ impl Select {
         session: &SessionState,
         tables: &BTreeMap<TableName, Table>,
     ) -> Result<(LogicalPlan, OutputKinds), Problem> {
+        match self.dialect {
+            Dialect::Default => self.plan_as_written(session, tables),
+            Dialect::Trino => self.plan_lowered(session, tables),
+        }
+    }
+
+    fn plan_as_written(
+        &self,
+        session: &SessionState,
+        tables: &BTreeMap<TableName, Table>,
+    ) -> Result<(LogicalPlan, OutputKinds), Problem> {
         let mut columns = rebundle_abi::TableColumns::new();
         let mut schemas = bind::Schemas::new();
         let catalog = Arc::new(MemoryCatalogProvider::new());
         for (written, name) in &self.tables {
-            let table = tables.get(name).ok_or_else(|| {
-                Problem::not_found(format!("there is no table `{name}`"))
-                    .hint("`rebundle tables` lists them")
-                    .suggest(&name.to_string(), tables.keys().map(TableName::to_string))
-            })?;
+            let table = find(tables, name)?;
             register(&catalog, written, &self.namespace, &table.rows).map_err(problem)?;
             columns.insert(written, (name, &table.columns));
             schemas.insert(written.clone(), table.rows.schema());
@@ -248,6 +254,29 @@ impl Select {
     }
 }
 
+fn only_query(parser: DFParserBuilder) -> Result<ast::Statement, Problem> {
+    let mut parser = parser.build().map_err(problem)?;
+    let mut statements = parser.parse_statements().map_err(problem)?;
+    let Some(statement) = statements.pop_front() else {
+        return Err(only_select("the SQL is empty"));
+    };
+    if !statements.is_empty() {
+        return Err(only_select(format!("the SQL has {} statements", statements.len() + 1)));
+    }
+    Ok(match statement {
+        Statement::Statement(inner) if matches!(*inner, ast::Statement::Query(_)) => *inner,
+        other => {
+            let text = other.to_string();
+            let verb = text.split_whitespace().next().unwrap_or_default();
+            let problem = only_select(format!("`{verb}` is not allowed"));
+            return Err(match verb {
+                "SHOW" | "DESCRIBE" | "DESC" => problem.hint(LOOKING_HINT),
+                _ => problem,
+            });
+        }
+    })
+}
+
 const LOOKING_HINT: &str = "`rebundle tables` lists tables, and `rebundle table NAME` shows one";
 
 /// Editors show a lone CR as the end of a line, but a comment would run on past it.
@@ -264,6 +293,17 @@ fn table_name(table: &TableReference, namespace: &str) -> Result<TableName, Prob
     let namespace = table.schema().unwrap_or(namespace);
     let name = TableName::new(namespace, table.table()).ok().filter(|_| table.catalog().is_none());
     name.ok_or_else(|| Problem::invalid(format!("`{table}` is not a table name")).hint(FILES_HINT))
+}
+
+fn find<'a>(
+    tables: &'a BTreeMap<TableName, Table>,
+    name: &TableName,
+) -> Result<&'a Table, Problem> {
+    tables.get(name).ok_or_else(|| {
+        Problem::not_found(format!("there is no table `{name}`"))
+            .hint("`rebundle tables` lists them")
+            .suggest(&name.to_string(), tables.keys().map(TableName::to_string))
+    })
 }
 
 fn register(

@@ -39,6 +39,18 @@ class Tally:
     def total(self, heading: str) -> int:
         return sum(count for (its, _), count in self.counts.items() if its == heading)
 
+    def show(self, headings: list[str], examples: bool) -> None:
+        queries = self.total("queries")
+        for heading in headings:
+            total = self.total(heading)
+            print(heading if heading == "compared" else f"{heading}: {total} ({total / queries:.2%})")
+            for key, count in self.counts.most_common():
+                if key[0] == heading:
+                    print(f"{count:9} {key[1]}")
+                    if examples and self.examples[key]:
+                        print(f"{'':12}{self.examples[key]}")
+        print(f"{self.total('wrong')} wrong of {queries} queries")
+
 
 class Judge:
     def __init__(self, product: Product, seed: int, without: str | None, error: str | None) -> None:

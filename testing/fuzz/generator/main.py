@@ -41,19 +41,6 @@ def work(options: argparse.Namespace, start: int) -> Tally:
     return judge.tally
 
 
-def show(tally: Tally, examples: bool) -> None:
-    queries = tally.total("queries")
-    for heading in HEADINGS:
-        total = tally.total(heading)
-        print(heading if heading == "compared" else f"{heading}: {total} ({total / queries:.2%})")
-        for key, count in tally.counts.most_common():
-            if key[0] == heading:
-                print(f"{count:9} {key[1]}")
-                if examples and tally.examples[key]:
-                    print(f"{'':12}{tally.examples[key]}")
-    print(f"{tally.total('wrong')} wrong of {queries} queries")
-
-
 def main() -> int:
     options = arguments()
     if options.only is not None:
@@ -64,7 +51,7 @@ def main() -> int:
     with ProcessPoolExecutor(options.jobs) as pool:
         for part in pool.map(partial(work, options), starts):
             tally.merge(part)
-    show(tally, options.examples)
+    tally.show(HEADINGS, options.examples)
     return 1 if tally.total("wrong") else 0
 
 

@@ -23,8 +23,8 @@ PARTITIONS = 4
 
 
 class Product:
-    def __init__(self, binaries: Path, folder: Path) -> None:
-        self.binaries, self.folder = binaries, folder
+    def __init__(self, binaries: Path, folder: Path, dialect: str) -> None:
+        self.binaries, self.folder, self.dialect = binaries, folder, dialect
         self.cluster = folder / "cluster"
         self.driver: subprocess.Popen[str] | None = None
         self.serial = 0
@@ -49,7 +49,7 @@ class Product:
     def answer(self, queries: list[str]) -> list[Outcome]:
         """Queries that are asked together share scans."""
         if self.driver is None:
-            line = [self.binaries / "rebundle-fuzz", self.cluster]
+            line: list[str | Path] = [self.binaries / "rebundle-fuzz", self.cluster, self.dialect]
             pipe, quiet = subprocess.PIPE, subprocess.DEVNULL
             self.driver = subprocess.Popen(line, stdin=pipe, stdout=pipe, stderr=quiet, text=True)
             # `query` plans a partition for each core that it may use.
@@ -99,9 +99,9 @@ def _text(value: Any) -> str | None:
 
 
 @contextmanager
-def started(binaries: Path) -> Iterator[Product]:
+def started(binaries: Path, dialect: str = "default") -> Iterator[Product]:
     with TemporaryDirectory(prefix="rebundle-fuzz-") as folder:
-        product = Product(binaries, Path(folder))
+        product = Product(binaries, Path(folder), dialect)
         line: list[str | Path] = [binaries / "rebundle", "--json", "up", "--dir", product.cluster]
         line += ["--workers", "1", "--slots", "2"]
         with subprocess.Popen(line, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as up:

@@ -1,6 +1,6 @@
 //! Answers queries for the generator in `../generator`, which starts it and judges the answers.
 //!
-//! Its argument is the folder of a running `rebundle up`. For each line of input, a
+//! Its arguments are the folder of a running `rebundle up`, and perhaps a dialect. For each line of input, a
 //! list of queries in JSON, it prints a list of [`ways::Outcome`]s. The tables are the cluster's.
 //! The slot and `query` run in this process, so a query costs no process and no commit.
 
@@ -22,8 +22,9 @@ const STACK_BYTES: usize = 64 << 20;
 
 fn main() -> Result<()> {
     let folder = env::args_os().nth(1).context("run `scripts/fuzz`, which starts this program")?;
+    let dialect = env::args().nth(2).map(|it| it.parse()).transpose()?.unwrap_or_default();
     let serve = move || {
-        let mut driver = Driver::start(folder.as_ref())?;
+        let mut driver = Driver::start(folder.as_ref(), dialect)?;
         for line in io::stdin().lines() {
             let queries: Vec<String> = serde_json::from_str(&line?)?;
             println!("{}", serde_json::to_string(&driver.answer(&queries)?)?);

@@ -13,7 +13,7 @@ use rebundle_model::api::tables::TableFiles;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::hash_keys::HashQuestion;
 use rebundle_model::inspection_link::Encoded;
-use rebundle_model::plan::{Function, Language, RunPlan, Splitting};
+use rebundle_model::plan::{Function, RunPlan, Splitting};
 use rebundle_model::slot_link::{
     Check, Checked, FootprintQuestion, Footprints, FromSlot, PythonSetup, SlotSetup, ToSlot,
 };
@@ -145,11 +145,10 @@ impl Slot {
     /// Checks `text` over those of `tables` that it names, and tells the slot of the run.
     pub fn submit(
         &mut self,
-        text: &str,
+        function: Function,
         tables: &[TableFiles],
         in_stages: bool,
     ) -> Result<Result<Run, Problem>> {
-        let function = Function::new(Language::Sql, text);
         self.send(&ToSlot::Sources(function.clone()))?;
         let names = match self.next()? {
             FromSlot::Sources(Ok(names)) => names,

@@ -14,7 +14,7 @@ use rebundle_columnar::to_text;
 use rebundle_model::api::tables::TableFiles;
 use rebundle_model::connection::Connection;
 use rebundle_model::job::DataFile;
-use rebundle_model::plan::Splitting;
+use rebundle_model::plan::{Dialect, Function, Language, Splitting};
 use rebundle_model::stages::{BUCKETS, Cut, Stage, StageTask};
 use rebundle_model::worker_link::Ending;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem, ProblemKind, Span};
@@ -51,11 +51,12 @@ pub struct Driver {
     objects: Objects,
     slot: Slot,
     runtime: Runtime,
+    dialect: Dialect,
 }
 
 impl Driver {
     /// Copies the files of the cluster's tables to memory.
-    pub fn start(cluster: &Path) -> Result<Self> {
+    pub fn start(cluster: &Path, dialect: Dialect) -> Result<Self> {
         let mut connection: Connection =
             serde_json::from_slice(&fs::read(cluster.join("cluster.json"))?)?;
         let runtime = tokio::runtime::Builder::new_current_thread()
@@ -78,7 +79,7 @@ impl Driver {
             }
             anyhow::Ok(())
         })?;
-        Ok(Self { client, tables, objects, slot, runtime })
+        Ok(Self { client, tables, objects, slot, runtime, dialect })
     }
 
     pub fn answer(&mut self, queries: &[String]) -> Result<Vec<Outcome>> {
@@ -86,7 +87,7 @@ impl Driver {
         for (at, text) in queries.iter().enumerate() {
             let mut outcome = Outcome::default();
             outcome.answers.insert("query", self.query(text));
-            match self.slot.submit(text, &self.tables, true)? {
+            match self.slot.submit(self.function(text), &self.tables, true)? {
                 Ok(run) => {
                     outcome.answers.insert("stages", self.in_stages(&run)?);
                     self.slot.forget(&run)?;
@@ -94,7 +95,7 @@ impl Driver {
                 Err(problem) if problem.kind == ProblemKind::NotFound => {}
                 Err(problem) => drop(outcome.answers.insert("stages", Err(problem.message))),
             }
-            match self.slot.submit(text, &self.tables, false)? {
+            match self.slot.submit(self.function(text), &self.tables, false)? {
                 Ok(run) => runs.push((at, self.alone_and_split(&run, &mut outcome)?, run)),
                 Err(problem) => outcome.refused = Some(problem),
             }
@@ -130,10 +131,14 @@ impl Driver {
         Ok(outcomes)
     }
 
+    fn function(&self, text: &str) -> Function {
+        Function { dialect: self.dialect, ..Function::new(Language::Sql, text) }
+    }
+
     fn query(&self, text: &str) -> Answer {
         let answer = async {
             let answer =
-                rebundle_tables::query(&self.client, text, &Default::default(), NOW, false).await?;
+                rebundle_tables::query(&self.client, &self.function(text), NOW, false).await?;
             anyhow::Ok(answer.preview(usize::MAX - 1).await?.rows)
         };
         let answer = catch_unwind(AssertUnwindSafe(|| self.runtime.block_on(answer)));

@@ -5,10 +5,14 @@ use std::process::Command;
 
 /// Whether no answer was wrong, and the report.
 fn fuzz(options: &str) -> (bool, String) {
+    judged("main.py", options)
+}
+
+fn judged(main: &str, options: &str) -> (bool, String) {
     let binaries = Path::new(env!("CARGO_BIN_EXE_rebundle-fuzz")).parent().unwrap();
     assert!(binaries.join("rebundle").exists(), "build the tests of the whole workspace");
     let output = Command::new(rebundle_testkit::python())
-        .args(["-B", concat!(env!("CARGO_MANIFEST_DIR"), "/generator/main.py"), "--binaries"])
+        .args(["-B", &format!("{}/generator/{main}", env!("CARGO_MANIFEST_DIR")), "--binaries"])
         .arg(binaries)
         .args(options.split(' '))
         .output()
@@ -67,6 +71,16 @@ fn regrouped_joins_as_of_joins_and_repeated_reads_are_duckdbs() {
 fn the_operators_of_a_second_try_give_duckdbs_answers() {
     let (right, report) = fuzz("--seed 1100004 --queries 300 --per-seed 75 --without first_try");
     assert!(right && report.contains("0 wrong of 300 queries"), "{report}");
+}
+
+#[test]
+fn models_and_generated_queries_get_trinos_recorded_answers() {
+    let (right, report) = judged("trino_main.py", "--replay");
+    assert!(right && report.contains("0 wrong of 360 queries"), "{report}");
+    assert!(report.contains("failed here alone: 0 "), "{report}");
+    for way in ["alone", "split", "shared", "mixed", "query", "stages"] {
+        assert!(report.contains(&format!(" {way}\n")), "{report}");
+    }
 }
 
 /// `query` names a seed and a number that `scripts/fuzz --without PATCH` has printed. A change to the

@@ -33,6 +33,10 @@ pub enum Test {
 
 /// Takes operands that are all compared with the first.
 pub fn compare(operands: &mut [Operand], test: Test) -> Result<()> {
+    if operands.iter().any(|it| it.is_exact) {
+        let has_word = operands.iter().any(|it| it.kind.sign().is_some() && is_bytes(&it.ty));
+        return if has_word { compare_numbers(operands, test) } else { Ok(()) };
+    }
     let is_no_word = |it: &Operand| {
         is_text(&it.ty) || constant_bytes(it.expr).is_some_and(|bytes| bytes.len() > WORD)
     };

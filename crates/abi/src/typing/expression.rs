@@ -31,7 +31,10 @@ use crate::slices::Slice;
 use crate::types::WORD;
 
 pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
+    let is_exact = scope.exact.is_some();
     match expr {
+        Expr::BinaryExpr(it) if is_exact && test(it.op).is_none() => {}
+        Expr::Like(_) if is_exact => {}
         Expr::BinaryExpr(it) if it.op == Operator::StringConcat => {
             hex_text::check_prefixes(&[&it.left, &it.right], scope)?;
         }
@@ -116,7 +119,9 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
             if let Some(replacement) = function(call, scope)? {
                 *expr = replacement;
             }
-            doubles::round_last(expr, scope);
+            if !is_exact {
+                doubles::round_last(expr, scope);
+            }
         }
         _ => {}
     }
@@ -167,7 +172,7 @@ fn equal_to_any(value: &mut Expr, list: &mut [Expr], scope: &Scope) -> Result<Op
     let is_unsure =
         matches!(all[0].kind, Kind::Named(_) | Kind::Untyped { .. } | Kind::Mixed | Kind::Bytes);
     let is_constant = |it: &Operand| constant_bytes(it.expr).is_some() || it.ty.is_null();
-    if !(is_unsure && is_bytes(&all[0].ty) && all[1..].iter().all(is_constant)) {
+    if all[0].is_exact || !(is_unsure && is_bytes(&all[0].ty) && all[1..].iter().all(is_constant)) {
         return compare(&mut all, Test::Equality).map(|()| None);
     }
     let mut longer = Vec::new();

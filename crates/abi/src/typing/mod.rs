@@ -6,6 +6,7 @@
 mod comparison;
 mod cuts;
 mod doubles;
+mod exact;
 mod expression;
 mod hex_text;
 mod kind;
@@ -37,6 +38,7 @@ use rebundle_model::schema::Columns;
 
 use self::comparison::{Test, compare};
 use self::cuts::Cuts;
+pub use self::exact::{Exact, Words};
 use self::kind::Kind;
 use self::operand::{Operand, shown};
 pub use self::order_guard::ORDER_GUARD;
@@ -50,9 +52,13 @@ use crate::types::ADDRESS;
 pub type TableColumns<'a> = HashMap<&'a TableReference, (&'a TableName, &'a Columns)>;
 
 /// Takes a plan that has not been analysed.
-pub fn resolve(plan: LogicalPlan, tables: TableColumns) -> Result<(LogicalPlan, OutputKinds)> {
+pub fn resolve(
+    plan: LogicalPlan,
+    tables: TableColumns,
+    exact: Option<Exact>,
+) -> Result<(LogicalPlan, OutputKinds)> {
     let (materialized, recursive, cast_cuts) = Default::default();
-    let mut resolver = Resolver { tables, materialized, recursive, ties: 0.., cast_cuts };
+    let mut resolver = Resolver { tables, materialized, recursive, ties: 0.., cast_cuts, exact };
     let (plan, kinds) = resolver.plan(plan, &[])?;
     let plan = resolver.cast_cuts.check(plan)?;
     let names = plan.schema().fields().iter().map(|field| field.name().clone());
@@ -68,6 +74,7 @@ struct Resolver<'a> {
     ties: RangeFrom<usize>,
     /// Those whose digits a later node casts.
     cast_cuts: Cuts,
+    exact: Option<Exact>,
 }
 
 impl Resolver<'_> {
@@ -76,7 +83,8 @@ impl Resolver<'_> {
         let (plan, inputs) = self.inputs(plan, outer)?;
         let schema = merge_schema(&plan.inputs());
         let (subqueries, cast_cuts) = Default::default();
-        let mut scope = Scope { schema, inputs: &inputs, outer, subqueries, cast_cuts };
+        let mut scope =
+            Scope { schema, inputs: &inputs, outer, subqueries, cast_cuts, exact: self.exact };
         let names = NamePreserver::new(&plan);
         let mut plan = plan.map_expressions(|expr| self.named(expr, &names, &mut scope))?.data;
         resolve_keys(&mut plan, &scope)?;
@@ -265,6 +273,7 @@ fn resolve_keys(plan: &mut LogicalPlan, scope: &Scope) -> Result<()> {
                 outer,
                 subqueries: Vec::new(),
                 cast_cuts: Default::default(),
+                exact: scope.exact,
             }
         });
         let mut operands: Vec<_> =
@@ -305,6 +314,7 @@ fn project(
             ty: field.data_type().clone(),
             odd: false,
             computed: None,
+            is_exact: false,
         })?;
         if !matches!(expr, Expr::Column(_)) {
             (expr, changed) = (expr.alias_qualified(table.cloned(), field.name()), true);
@@ -380,6 +390,9 @@ fn constants(values: &Values, scope: &Scope) -> Result<Vec<Kind>> {
             .values
             .iter()
             .map(|row| if let Expr::Alias(alias) = &row[at] { &*alias.expr } else { &row[at] });
+        if scope.exact.is_some() {
+            return Ok(Kind::any_of(column.map(|it| scope.kind(it))));
+        }
         column.clone().filter_map(constant_text).try_for_each(hex_text::check_constant)?;
         let bytes = column.clone().filter_map(constant_bytes);
         if bytes.clone().any(|it| it.len() == ADDRESS)

@@ -29,6 +29,8 @@ pub struct Operand<'a> {
     pub odd: bool,
     /// If it is a double.
     pub computed: Option<Computed>,
+    /// Whether it means just its bytes, its text or its double.
+    pub is_exact: bool,
 }
 
 impl<'a> Operand<'a> {
@@ -40,8 +42,9 @@ impl<'a> Operand<'a> {
             *expr = inner.clone();
         }
         let ty = scope.data_type(expr);
-        let computed = ty.is_floating().then(|| Computed::of(expr, scope)).flatten();
-        Self { kind: scope.kind(expr), ty, odd, computed, expr }
+        let is_exact = scope.exact.is_some();
+        let computed = (ty.is_floating() && !is_exact).then(|| Computed::of(expr, scope)).flatten();
+        Self { kind: scope.kind(expr), ty, odd, computed, is_exact, expr }
     }
 
     pub fn shown(&self) -> String {

@@ -68,7 +68,10 @@ impl Hash for Met {
 /// Takes operands that are about to be ordered among each other by their bytes.
 pub fn guard(operands: &mut [Operand]) {
     let is_unclear = |it: &Operand| {
-        it.kind.may_hide_sign() && binary_fields(&it.ty) > 0 && constant_bytes(it.expr).is_none()
+        !it.is_exact
+            && it.kind.may_hide_sign()
+            && binary_fields(&it.ty) > 0
+            && constant_bytes(it.expr).is_none()
     };
     let unclear = || operands.iter().filter(|it| is_unclear(it));
     let Some(fields) = unclear().map(|it| binary_fields(&it.ty)).max() else { return };

@@ -9,6 +9,7 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, Operator, Subquery};
 
 use super::cuts::Cuts;
+use super::exact::Exact;
 use super::kind::{Convention, Kind};
 use super::order_guard::OrderGuard;
 use super::{doubles, text};
@@ -81,6 +82,7 @@ pub struct Scope<'a> {
     pub subqueries: Vec<(Subquery, Vec<Kind>)>,
     /// The cuts in other nodes whose digits this one casts.
     pub cast_cuts: RefCell<Cuts>,
+    pub exact: Option<Exact>,
 }
 
 impl Scope<'_> {
@@ -111,6 +113,11 @@ impl Scope<'_> {
                 Kind::DecimalText
             }
             Expr::Literal(..) => Kind::Unknown,
+            Expr::ScalarFunction(call)
+                if let Some(words) = self.exact.and_then(|it| it.0(&call.func)) =>
+            {
+                words.into()
+            }
             _ if !takes_apart(expr) && base_type(&self.data_type(expr)).is_floating() => {
                 doubles::kind(expr, self)
             }

@@ -4,10 +4,11 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use rebundle_model::Problem;
+use rebundle_model::plan::{Dialect, Function, Language};
 
 use crate::global::Global;
 use crate::output::{self, note};
-use crate::text_file::read_abis;
+use crate::text_file::{dialect, read_abis};
 
 /// The most rows that are shown as a table.
 const ROWS_SHOWN: usize = 100;
@@ -26,6 +27,9 @@ pub struct QueryArgs {
     /// An ABI JSON file, which SQL refers to by its name without the extension; repeat for several
     #[arg(long, value_name = "FILE")]
     abi: Vec<PathBuf>,
+    /// Whose rules the SQL follows: default, or trino with Dune's additions
+    #[arg(long, value_name = "NAME", default_value_t, value_parser = dialect)]
+    dialect: Dialect,
     /// Print every row as CSV
     #[arg(long, conflicts_with = "json")]
     csv: bool,
@@ -51,10 +55,10 @@ pub async fn query(global: &Global, mut args: QueryArgs) -> anyhow::Result<()> {
         return Err(problem.hint("end the name in `.parquet`, or write `--csv > FILE`").into());
     }
     let now = rebundle_node::now().wall;
-    let abis = read_abis(&args.abi)?;
+    let (abis, dialect) = (read_abis(&args.abi)?, args.dialect);
+    let query = Function { abis, dialect, ..Function::new(Language::Sql, args.sql) };
     let client = global.client()?.with_live_store().await?;
-    let answer =
-        rebundle_tables::query(&client, &args.sql, &abis, now, args.allow_other_chain).await?;
+    let answer = rebundle_tables::query(&client, &query, now, args.allow_other_chain).await?;
     if let Some(path) = &args.out {
         let rows = answer.write_parquet(path).await?;
         if global.json {

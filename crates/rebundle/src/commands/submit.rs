@@ -12,7 +12,7 @@ use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::{BlockBounds, DryRun, FunctionRun, Redo, Submit};
 use rebundle_model::api::stages::{StageState, SwitchRequest};
 use rebundle_model::inspection::Unproven;
-use rebundle_model::plan::Splitting;
+use rebundle_model::plan::{Dialect, Splitting};
 use rebundle_model::{Problem, RunId, StageName, TableName, list_ranges};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -22,7 +22,7 @@ use crate::blocks::parse_bounds;
 use crate::exit::{Code, Exit};
 use crate::global::Global;
 use crate::output::{self, counted, note};
-use crate::text_file::read_function;
+use crate::text_file::{dialect, read_function};
 
 /// The most characters of one value in a sample: a hash in hex.
 const SAMPLE_WIDTH: usize = 66;
@@ -96,6 +96,9 @@ pub struct TableOptions {
     /// An ABI JSON file, which SQL refers to by its name without the extension; repeat for several
     #[arg(long, value_name = "FILE")]
     pub abi: Vec<PathBuf>,
+    /// Whose rules the SQL follows: default, or trino with Dune's additions
+    #[arg(long, value_name = "NAME", value_parser = dialect)]
+    pub dialect: Option<Dialect>,
     /// The output's block column [default: the table's, or block_number]
     #[arg(long, value_name = "COLUMN")]
     block_column: Option<String>,
@@ -122,6 +125,7 @@ impl TableOptions {
         let mut function = read_function(file, &self.abi)?;
         function.namespace =
             (namespace != TableName::DEFAULT_NAMESPACE).then(|| namespace.to_owned());
+        function.dialect = self.dialect.unwrap_or_default();
         function.params = distinct_params(self.param)?;
         let key = |columns: &String| columns.split(',').map(|it| it.trim().to_owned()).collect();
         Ok(FunctionRun {

@@ -13,6 +13,7 @@ mod commits;
 mod comparisons;
 mod copies;
 mod declare;
+mod dialects;
 mod diff;
 mod dry_runs;
 mod durability;

@@ -133,7 +133,11 @@ fn unknown(name: &str, session: &SessionState) -> Problem {
         .chain(session.window_functions().keys())
         .collect();
     known.sort();
-    Problem::invalid(format!("there is no function `{name:.80}`"))
+    let problem = Problem::invalid(format!("there is no function `{name:.80}`"));
+    if rebundle_trino::has_function(name) {
+        return problem.hint("Trino has it: add `--dialect trino`");
+    }
+    problem
         .hint(
             "the functions are DataFusion's, and those for chains, such as \
              `decode_event`, `to_uint256` and `hex`",

@@ -14,6 +14,7 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
 use rebundle_client::Client;
+use rebundle_model::plan::Function;
 use rebundle_model::{Problem, UnixMillis};
 use rebundle_sql::{Select, Table, problem};
 
@@ -28,17 +29,16 @@ const PLANNING_DEADLINE: Duration = Duration::from_mins(2);
 /// A query's rows, computed as they are taken.
 pub struct Answer(SendableRecordBatchStream);
 
-/// Reads one version of each table that `sql` names. `abis` has the text of each ABI file, by name.
+/// Reads one version of each table that the `query` names.
 ///
 /// As a run does, it brings together no rows of two forks, unless `may_mix_forks`.
 pub async fn query(
     client: &Client,
-    sql: &str,
-    abis: &BTreeMap<String, String>,
+    query: &Function,
     now: UnixMillis,
     may_mix_forks: bool,
 ) -> anyhow::Result<Answer> {
-    let select = Select::parse(sql)?;
+    let select = Select::of(query)?;
     let mut tables = BTreeMap::new();
     let names = select.tables();
     let pins = if names.is_empty() { Vec::new() } else { client.pins(&names).await? };
@@ -51,7 +51,7 @@ pub async fn query(
         .with_memory_limit(QUERY_MEMORY_BYTES, 1.0)
         .with_disk_manager_builder(rebundle_sql::spill_to(std::env::temp_dir()))
         .build()?;
-    let state = select.session(SessionConfig::new(), &runtime, abis, now)?;
+    let state = select.session(SessionConfig::new(), &runtime, &query.abis, now)?;
     // A task of its own, since planning never yields to a timer.
     let planning = tokio::spawn(async move {
         let (plan, _) = select.plan(&state, &tables).await?;

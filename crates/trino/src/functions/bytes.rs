@@ -1,0 +1,191 @@
+//! Functions of bytes. Those named `varbinary_...` are Dune's, and follow its documentation.
+
+use base64::Engine;
+use base64::engine::general_purpose::{STANDARD, STANDARD_PAD_INDIFFERENT};
+use num_bigint::{BigInt, BigUint};
+use sha2::Digest;
+
+use super::exact::{Exact, WORD, padded};
+use super::text::{check_length, pad, window};
+use super::{Overload, fitted};
+use crate::Result;
+use crate::expr::{Expr, Operation};
+use crate::types::{BIGINT, INTEGER, Type};
+use crate::value::{Failure, Outcome, Value, fail, ok};
+
+pub const NAMES: &str = "\
+    concat length substr varbinary_concat varbinary_length varbinary_starts_with varbinary_substring";
+/// Each is the one with `varbinary` for `bytearray`.
+pub const OLD_NAMES: &str = "\
+    bytearray_concat bytearray_length bytearray_ltrim bytearray_position bytearray_replace
+    bytearray_reverse bytearray_rtrim bytearray_starts_with bytearray_substring bytearray_to_bigint
+    bytearray_to_decimal bytearray_to_int256 bytearray_to_integer bytearray_to_uint256";
+const BASE58: &[u8] = b"123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz";
+/// The work grows with its square.
+const MAX_BASE58: usize = 64 << 10;
+
+pub const OVERLOADS: &[Overload] = &[
+    ("from_hex", "varchar -> varbinary!", |it| {
+        let cause = || fail(format!("'{:.100}' is not pairs of hex digits", it[0].text()));
+        const_hex::decode(it[0].text()).map_or_else(|_| cause(), ok)
+    }),
+    ("to_hex", "varbinary -> varchar", |it| ok(const_hex::encode_upper(it[0].bytes()))),
+    ("to_utf8", "varchar -> varbinary", |it| ok(it[0].text().as_bytes())),
+    ("from_utf8", "varbinary -> varchar", |it| ok(&*String::from_utf8_lossy(it[0].bytes()))),
+    ("to_base64", "varbinary -> varchar", |it| ok(STANDARD.encode(it[0].bytes()))),
+    ("from_base64", "varchar -> varbinary!", |it| {
+        let unknown =
+            |_| Failure::Unsupported(format!("'{:.100}' is not plain base 64", it[0].text()));
+        ok(STANDARD_PAD_INDIFFERENT.decode(it[0].text()).map_err(unknown)?)
+    }),
+    ("to_base58", "varbinary -> varchar", |it| to_base58(it[0].bytes())),
+    ("from_base58", "varchar -> varbinary!", |it| from_base58(it[0].text())),
+    ("md5", "varbinary -> varbinary", |it| ok(&md5::Md5::digest(it[0].bytes())[..])),
+    ("sha1", "varbinary -> varbinary", |it| ok(&sha1::Sha1::digest(it[0].bytes())[..])),
+    ("sha256", "varbinary -> varbinary", |it| ok(&sha2::Sha256::digest(it[0].bytes())[..])),
+    ("sha512", "varbinary -> varbinary", |it| ok(&sha2::Sha512::digest(it[0].bytes())[..])),
+    ("keccak", "varbinary -> varbinary", |it| {
+        ok(alloy_primitives::keccak256(it[0].bytes()).to_vec())
+    }),
+    ("reverse varbinary_reverse", "varbinary -> varbinary", |it| {
+        ok(it[0].bytes().iter().rev().copied().collect::<Vec<u8>>())
+    }),
+    ("lpad", "varbinary, bigint, varbinary -> varbinary", |it| {
+        ok(pad(it[0].bytes(), it[1].int(), it[2].bytes(), true)?)
+    }),
+    ("rpad", "varbinary, bigint, varbinary -> varbinary", |it| {
+        ok(pad(it[0].bytes(), it[1].int(), it[2].bytes(), false)?)
+    }),
+    ("to_big_endian_32", "integer -> varbinary", |it| ok(&it[0].int().to_be_bytes()[4..])),
+    ("to_big_endian_64", "bigint -> varbinary", |it| ok(&it[0].int().to_be_bytes()[..])),
+    ("from_big_endian_32", "varbinary -> integer!", |it| number(exactly(&it[0], 4)?, &INTEGER)),
+    ("from_big_endian_64", "varbinary -> bigint!", |it| number(exactly(&it[0], 8)?, &BIGINT)),
+    ("varbinary_to_integer", "varbinary -> integer!", |it| number(it[0].bytes(), &INTEGER)),
+    ("varbinary_to_bigint", "varbinary -> bigint!", |it| number(it[0].bytes(), &BIGINT)),
+    ("varbinary_to_decimal", "varbinary -> decimal(38,0)!", |it| {
+        number(it[0].bytes(), &Type::Decimal(38, 0))
+    }),
+    ("varbinary_to_uint256", "varbinary -> uint256!", |it| {
+        number(it[0].bytes(), &Type::Word { signed: false })
+    }),
+    ("varbinary_to_int256", "varbinary -> int256!", |it| {
+        number(it[0].bytes(), &Type::Word { signed: true })
+    }),
+    ("varbinary_ltrim", "varbinary -> varbinary", |it| ok(&it[0].bytes()[zeros(it[0].bytes())..])),
+    ("varbinary_rtrim", "varbinary -> varbinary", |it| {
+        let bytes = it[0].bytes();
+        ok(&bytes[..bytes.iter().rposition(|it| *it != 0).map_or(0, |at| at + 1)])
+    }),
+    ("varbinary_position", "varbinary, varbinary -> bigint", |it| {
+        ok(find(it[0].bytes(), it[1].bytes()).map_or(0, |at| at + 1))
+    }),
+    ("varbinary_replace", "varbinary, varbinary, varbinary -> varbinary", |it| {
+        let (mut rest, old, mut replaced) = (it[0].bytes(), it[1].bytes(), Vec::new());
+        if old.is_empty() {
+            return Err(Failure::Unsupported("`varbinary_replace` is to replace nothing".into()));
+        }
+        while let Some(at) = find(rest, old) {
+            replaced.extend([&rest[..at], it[2].bytes()].concat());
+            check_length(replaced.len())?;
+            rest = &rest[at + old.len()..];
+        }
+        ok([&replaced, rest].concat())
+    }),
+];
+
+/// Those that the default dialect has too, at least for some arguments.
+pub fn call(name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
+    let all = vec![Type::Varbinary; arguments.len()];
+    let is_at_least = |at: usize, least| {
+        arguments.get(at).is_none_or(|it| it.known().is_some_and(|it| it.int() >= least))
+    };
+    let (operation, types, gives) = match (name.trim_start_matches("varbinary_"), arguments.len()) {
+        _ if arguments.iter().all(|it| it.ty != Type::Varbinary) && !name.contains('_') => {
+            return Ok(None);
+        }
+        ("concat", 2..) => {
+            let kernel =
+                |it: &[Value]| ok(it.iter().map(Value::bytes).collect::<Vec<_>>().concat());
+            (Operation::new("concat", kernel), all, Type::Varbinary)
+        }
+        ("length", 1) => {
+            let operation = Operation::new("length", |it| ok(it[0].bytes().len()));
+            (operation.native(Some("CAST(octet_length($1) AS BIGINT)")), all, BIGINT)
+        }
+        ("starts_with", 2) => {
+            let operation =
+                Operation::new("starts_with", |it| ok(it[0].bytes().starts_with(it[1].bytes())));
+            (operation.native(Some("starts_with($1, $2)")), all, Type::Boolean)
+        }
+        ("substr" | "substring", count @ (2 | 3)) => {
+            let types = [Type::Varbinary, BIGINT, BIGINT][..count].to_vec();
+            let kernel = |it: &[Value]| ok(&it[0].bytes()[window(it[0].bytes().len(), &it[1..])]);
+            let is_native =
+                fitted(arguments, &types).is_some() && is_at_least(1, 1) && is_at_least(2, 0);
+            (
+                Operation::new("substr", kernel).native(is_native.then_some("substr($1, $*)")),
+                types,
+                Type::Varbinary,
+            )
+        }
+        _ => return Ok(None),
+    };
+    Ok(fitted(arguments, &types).map(|it| operation.call(it, gives)))
+}
+
+/// Fewer bytes than the type has get zeros before them, and so have no sign.
+pub fn number(bytes: &[u8], ty: &Type) -> Outcome {
+    let width = match ty {
+        Type::Integer(bits) => usize::from(*bits / 8),
+        Type::Decimal(..) => WORD / 2,
+        _ => WORD,
+    };
+    match padded(bytes, 0).filter(|_| bytes.len() <= width) {
+        None => fail(format!("{} bytes are too many for {ty}, which has {width}", bytes.len())),
+        Some(word) if width == WORD => Ok(word),
+        Some(word) => {
+            Exact::whole(BigInt::from_signed_bytes_be(&word.bytes()[WORD - width..])).to(ty)
+        }
+    }
+}
+
+fn exactly<'a>(bytes: &'a Value, width: usize) -> Outcome<&'a [u8]> {
+    match bytes.bytes() {
+        bytes if bytes.len() == width => Ok(bytes),
+        bytes => fail(format!("{width} bytes are needed, and not {}", bytes.len())),
+    }
+}
+
+fn zeros(digits: &[u8]) -> usize {
+    digits.iter().take_while(|it| **it == 0).count()
+}
+
+fn find(bytes: &[u8], part: &[u8]) -> Option<usize> {
+    if part.is_empty() { Some(0) } else { bytes.windows(part.len()).position(|it| it == part) }
+}
+
+/// Each leading zero stays one.
+fn rebased(digits: &[u8], from: u32, to: u32) -> Outcome<Vec<u8>> {
+    if digits.len() > MAX_BASE58 {
+        return Err(Failure::Unsupported(format!("base 58 takes at most {MAX_BASE58} digits")));
+    }
+    let (zeros, rest) = digits.split_at(zeros(digits));
+    let number = BigUint::from_radix_be(rest, from).filter(|_| !rest.is_empty());
+    Ok([zeros, &number.map(|it| it.to_radix_be(to)).unwrap_or_default()].concat())
+}
+
+fn to_base58(bytes: &[u8]) -> Outcome {
+    ok(rebased(bytes, 256, 58)?
+        .iter()
+        .map(|it| char::from(BASE58[usize::from(*it)]))
+        .collect::<String>())
+}
+
+fn from_base58(text: &str) -> Outcome {
+    let digits =
+        text.bytes().map(|digit| BASE58.iter().position(|it| *it == digit).map(|it| it as u8));
+    match digits.collect::<Option<Vec<u8>>>() {
+        Some(digits) => ok(rebased(&digits, 58, 256)?),
+        None => fail(format!("'{text:.100}' is not base 58")),
+    }
+}

@@ -1,0 +1,122 @@
+//! `+`, `-`, `*`, `/` and `%`.
+
+use super::casts::{coerce, float};
+use super::exact::{Exact, integer, rounded_quotient, ten_to};
+use super::{misused, times};
+use crate::Result;
+use crate::expr::{Expr, Operation};
+use crate::types::{MAX_DIGITS, Type};
+use crate::value::{Outcome, Value, fail};
+
+const BY_ZERO: &str = "division by zero";
+
+pub fn arithmetic(operator: &str, left: Expr, right: Expr) -> Result<Expr> {
+    let sides = [left, right];
+    if let Some(time) = times::arithmetic(operator, &sides) {
+        return Ok(time);
+    }
+    let ty = match sides[0].ty.common(&sides[1].ty) {
+        Some(Type::Unknown) => Type::Integer(32),
+        Some(ty) if ty.is_number() => ty,
+        _ => return misused(operator, &sides),
+    };
+    let (sign, template) = (operator.as_bytes()[0], format!("($1 {operator} $2)"));
+    let is_partial = matches!(operator, "/" | "%") && sides[1].known().is_none() && !ty.is_float();
+    if let Type::Decimal(..) = ty {
+        let types = sides.each_ref().map(|it| it.ty.as_decimal().or(ty.as_decimal()));
+        let [Some(left), Some(right)] = types else { unreachable!("both convert to a decimal") };
+        let Some(gives) = decimal_type(sign, left, right) else { return misused(operator, &sides) };
+        let (types, ty) = (sides.each_ref().map(|it| it.ty.clone()), gives.clone());
+        let operation = Operation::new(operator, move |it| exactly(sign, it, &types, &ty));
+        return Ok(operation.partial(is_partial).call(sides, gives));
+    }
+    let (sides, types) = (sides.map(|it| coerce(it, &ty)), [ty.clone(), ty.clone()]);
+    let kernel = move |it: &[Value]| match &types[0] {
+        Type::Integer(bits) => of_integers(sign, it[0].int().into(), it[1].int().into(), *bits),
+        Type::Word { .. } => exactly(sign, it, &types, &types[0]),
+        ty => Ok(float(of_doubles(sign, it[0].double(), it[1].double()), ty)),
+    };
+    let is_native = ty != Type::Real && (operator != "%" || ty != Type::Double);
+    let operation = Operation::new(operator, kernel).native(is_native.then_some(template));
+    Ok(operation.partial(is_partial).call(sides, ty))
+}
+
+/// Each is a decimal's digits and scale.
+fn decimal_type(sign: u8, left: (u8, u8), right: (u8, u8)) -> Option<Type> {
+    let (whole, scale) = ([left.0 - left.1, right.0 - right.1], left.1.max(right.1));
+    let (digits, scale) = match sign {
+        b'+' | b'-' => (whole[0].max(whole[1]) + scale + 1, scale),
+        b'*' => (left.0 + right.0, left.1 + right.1),
+        b'/' => (left.0 + right.1 + right.1.saturating_sub(left.1), scale),
+        _ => (whole[0].min(whole[1]) + scale, scale),
+    };
+    (scale <= MAX_DIGITS).then_some(Type::Decimal(digits.clamp(1, MAX_DIGITS), scale))
+}
+
+fn of_integers(sign: u8, a: i128, b: i128, bits: u8) -> Outcome {
+    let result = match sign {
+        b'+' => a + b,
+        b'-' => a - b,
+        b'*' => a * b,
+        _ if b == 0 => return fail(BY_ZERO),
+        b'/' => a / b,
+        _ => a % b,
+    };
+    integer(result, bits)
+}
+
+fn of_doubles(sign: u8, a: f64, b: f64) -> f64 {
+    match sign {
+        b'+' => a + b,
+        b'-' => a - b,
+        b'*' => a * b,
+        b'/' => a / b,
+        _ => a % b,
+    }
+}
+
+fn exactly(sign: u8, sides: &[Value], types: &[Type; 2], gives: &Type) -> Outcome {
+    let [a, b] = [0, 1].map(|at| Exact::of(&sides[at], &types[at]));
+    if sign == b'*' {
+        return Exact { digits: a.digits * b.digits, scale: a.scale + b.scale }.to(gives);
+    }
+    let scale = a.scale.max(b.scale);
+    let (is_by_zero, a, b) = (b.is_zero(), a.at_scale(scale), b.at_scale(scale));
+    let digits = match sign {
+        b'+' => a + b,
+        b'-' => a - b,
+        _ if is_by_zero => return fail(BY_ZERO),
+        b'/' if matches!(gives, Type::Decimal(..)) => rounded_quotient(&(a * ten_to(scale)), &b),
+        b'/' => a / b,
+        _ => a % b,
+    };
+    Exact { digits, scale }.to(gives)
+}
+
+pub fn negate(value: Expr) -> Result<Expr> {
+    let ty = value.ty.clone();
+    let (kernel, native): (fn(&[Value]) -> Outcome, _) = match ty {
+        Type::Unknown => return Ok(value),
+        Type::Integer(_) => return arithmetic("-", Expr::constant(0_i64, ty), value),
+        Type::Word { .. } => {
+            let (from, gives) = (ty, Type::Word { signed: true });
+            let kernel = move |it: &[Value]| {
+                Exact::whole(-Exact::of(&it[0], &from).digits).to(&Type::Word { signed: true })
+            };
+            return Ok(Operation::new("negate", kernel)
+                .native(Some("(- $1)"))
+                .call([value], gives));
+        }
+        Type::Real | Type::Double => (|it| Ok(Value::Double(-it[0].double())), Some("(- $1)")),
+        Type::Decimal(..) => (|it| Ok(Value::Decimal(-it[0].decimal())), None),
+        Type::Millis | Type::Months => (|it| integer(-i128::from(it[0].int()), 64), None),
+        _ => return misused("-", &[value]),
+    };
+    Ok(Operation::new("negate", kernel).native(native).call([value], ty))
+}
+
+/// The average of decimals of the type `ty`.
+pub fn mean(sum: Expr, count: Expr, ty: Type) -> Expr {
+    let (types, gives) = ([sum.ty.clone(), count.ty.clone()], ty.clone());
+    Operation::new("avg", move |it| exactly(b'/', it, &types, &ty)).call([sum, count], gives)
+}

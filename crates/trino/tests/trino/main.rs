@@ -1,0 +1,4 @@
+mod dune;
+mod harness;
+mod recorded;
+mod refusals;
