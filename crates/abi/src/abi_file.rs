@@ -14,13 +14,13 @@ use crate::solidity::signatures;
 /// What compilers, nodes and explorers call an ABI, in lower case.
 const ABI_KEYS: [&str; 5] = ["abi", "abidefinition", "entrys", "interface", "jsoninterface"];
 /// The types of the items that no decoding takes.
-const OTHER_ITEMS: [&str; 4] = ["constructor", "error", "fallback", "receive"];
+const OTHER_ITEMS: [&str; 3] = ["constructor", "fallback", "receive"];
 /// `solc --abi` prints this line above each contract's.
 const SOLC_HEADING: &str = "Contract JSON ABI";
 /// No ABI lies deeper in its file, whereas an artifact's syntax tree has any depth.
 const MAX_DEPTH: usize = 8;
 
-/// An event or a function.
+/// An event, a function, or an error, which is encoded as a call is.
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Item {
     /// `None` for a signature that does not say which it is.
@@ -194,7 +194,7 @@ impl Entry {
             None if self.inputs.is_none() => {
                 return Err("an object has no `abi`, `type` or `inputs`".into());
             }
-            Some("function") | None => Kind::Call,
+            Some("function" | "error") | None => Kind::Call,
             Some(other) if OTHER_ITEMS.contains(&other) => return Ok(None),
             Some(other) => {
                 let signature = Err(format!("its type is `{other:.80}`, not event or function"));

@@ -29,7 +29,7 @@ pub fn functions() -> impl Iterator<Item = ScalarUDF> {
 pub enum Operation {
     /// `to_uint256` and `to_int256`: the same number, as a word of the result's type.
     Read,
-    /// `+`, `-`, `*`, `/` or `%`.
+    /// `+`, `-`, `*`, `/`, `%`, or an operator on bits.
     Binary(Operator),
     Negate,
     Abs,
@@ -62,6 +62,11 @@ impl Operation {
             Self::Binary(Operator::Minus) => "subtract",
             Self::Binary(Operator::Multiply) => "multiply",
             Self::Binary(Operator::Divide) => "divide",
+            Self::Binary(Operator::BitwiseAnd) => "and",
+            Self::Binary(Operator::BitwiseOr) => "or",
+            Self::Binary(Operator::BitwiseXor) => "xor",
+            Self::Binary(Operator::BitwiseShiftLeft) => "shift_left",
+            Self::Binary(Operator::BitwiseShiftRight) => "shift_right",
             Self::Binary(_) => "remainder",
             Self::Negate => "negate",
             Self::Abs => "abs",
@@ -134,6 +139,11 @@ impl Arithmetic {
                     Operator::Minus => a.plus(b.negated()),
                     Operator::Multiply => a.times(b),
                     Operator::Divide => a.over(b),
+                    Operator::BitwiseAnd => a.bitwise(b, |a, b| a & b),
+                    Operator::BitwiseOr => a.bitwise(b, |a, b| a | b),
+                    Operator::BitwiseXor => a.bitwise(b, |a, b| a ^ b),
+                    Operator::BitwiseShiftLeft => a.shifted(b, true),
+                    Operator::BitwiseShiftRight => a.shifted(b, false),
                     _ => a.modulo(b),
                 };
                 let pairs = each()?.zip(operand(1)?).map(|(a, b)| a.zip(b));

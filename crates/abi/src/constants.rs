@@ -62,11 +62,15 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
 }
 
 /// A whole number of over 64 bits would be read as a double. Where it is compared, made a word or
-/// part of a remainder, this casts it from its digits.
+/// part of a remainder or a mask, this casts it from its digits.
 pub fn keep_wide_numbers(expr: &mut Expr) -> ControlFlow<()> {
-    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, Modulo, NotEq};
+    use BinaryOperator::{BitwiseAnd, BitwiseOr, Eq, Gt, GtEq, Lt, LtEq, Modulo, NotEq, Xor};
     let operands: Vec<&mut Expr> = match expr {
-        Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Modulo, right } => {
+        Expr::BinaryOp {
+            left,
+            op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Modulo | BitwiseAnd | BitwiseOr | Xor,
+            right,
+        } => {
             vec![left, right]
         }
         Expr::Between { low, high, .. } => vec![low, high],

@@ -137,6 +137,26 @@ impl Integer {
         ))
     }
 
+    /// Of both in two's complement, with signs that go on without end.
+    pub fn bitwise(self, other: Self, operation: fn(U256, U256) -> U256) -> Option<Self> {
+        let sign = |it: Self| U256::from(u8::from(it.negative));
+        let negative = !operation(sign(self), sign(other)).is_zero();
+        let bits = operation(U256::from_be_bytes(self.bits()), U256::from_be_bytes(other.bits()));
+        let magnitude = if negative { bits.wrapping_neg() } else { bits };
+        (!negative || !bits.is_zero()).then(|| Self::new(negative, magnitude))
+    }
+
+    /// A count is from 0 to 255. A shift to the right rounds down.
+    pub fn shifted(self, count: Self, is_left: bool) -> Option<Self> {
+        let count = u8::try_from(count.magnitude).ok().filter(|_| !count.negative)?;
+        let factor = Self::new(false, U256::ONE << count);
+        if is_left {
+            return self.times(factor);
+        }
+        let is_inexact = self.negative && !self.modulo(factor)?.is_zero();
+        self.over(factor)?.plus(Self::new(true, U256::from(u8::from(is_inexact))))
+    }
+
     pub fn modulo(self, other: Self) -> Option<Self> {
         Some(Self::new(self.negative, self.magnitude.checked_rem(other.magnitude)?))
     }

@@ -141,12 +141,18 @@ impl ExprPlanner for WordPlanner {
             Multiply => Operator::Multiply,
             Divide => Operator::Divide,
             Modulo => Operator::Modulo,
+            BitwiseAnd => Operator::BitwiseAnd,
+            BitwiseOr => Operator::BitwiseOr,
+            Xor | PGBitwiseXor => Operator::BitwiseXor,
+            PGBitwiseShiftLeft => Operator::BitwiseShiftLeft,
+            PGBitwiseShiftRight => Operator::BitwiseShiftRight,
             _ => return Ok(PlannerResult::Original(raw)),
         };
         let mut operands = [&mut raw.left, &mut raw.right];
-        // A remainder is made of just the digits that a double would drop.
+        // A remainder or a mask is made of just the digits that a double would drop.
+        let takes_doubles = matches!(raw.op, Plus | Minus | Multiply | Divide);
         if !operands.iter().any(|it| types.is_bytes(it))
-            || operator != Operator::Modulo && types.words_as_doubles(&mut operands)
+            || takes_doubles && types.words_as_doubles(&mut operands)
         {
             return Ok(PlannerResult::Original(raw));
         }
@@ -174,6 +180,7 @@ impl ExprPlanner for WordPlanner {
                 return Ok(PlannerResult::Planned(exact));
             }
             ("character_length", [_]) if has_bytes() => ScalarUDF::clone(&octet_length()),
+            ("reverse", [_]) if has_bytes() => Slice::Reverse.function(),
             ("starts_with", _) if has_bytes() => Slice::StartsWith.function(),
             ("ends_with", _) if has_bytes() => Slice::EndsWith.function(),
             (name, _) => {

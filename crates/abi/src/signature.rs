@@ -123,7 +123,7 @@ fn parse(kind: Kind, text: &str) -> Result<Parsed, String> {
     }
     let function = match kind {
         Kind::Values => Function::parse(&format!("values({text})")),
-        _ => Function::parse(text),
+        _ => Function::parse(text.strip_prefix("error ").unwrap_or(text)),
     };
     let function = function.map_err(cause)?;
     let framing = match kind {
@@ -186,7 +186,7 @@ fn pick(
         match choices.is_empty() {
             false => problem.hint(choose()),
             true => problem
-                .hint("`decode_event` takes an event's name, and `decode_call` a function's")
+                .hint("`decode_event` takes an event's name, and `decode_call` a function's or an error's")
                 .suggest(head(typed), items.map(|item| &item.name)),
         }
     })

@@ -1,4 +1,4 @@
-//! `substr`, `starts_with` and `ends_with` on binary, and the address in a word.
+//! `substr`, `reverse`, `starts_with` and `ends_with` on binary, and the address in a word.
 
 use std::sync::Arc;
 
@@ -21,6 +21,7 @@ use crate::types::{ADDRESS, WORD};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Slice {
     Substring,
+    Reverse,
     StartsWith,
     EndsWith,
     Address,
@@ -42,6 +43,7 @@ impl ScalarUDFImpl for Slicer {
     fn name(&self) -> &str {
         match self.slice {
             Slice::Substring => "substr_bytes",
+            Slice::Reverse => "reverse_bytes",
             Slice::StartsWith => "starts_with_bytes",
             Slice::EndsWith => "ends_with_bytes",
             Slice::Address => "to_address",
@@ -54,7 +56,7 @@ impl ScalarUDFImpl for Slicer {
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
         Ok(match self.slice {
-            Slice::Substring | Slice::Address => DataType::BinaryView,
+            Slice::Substring | Slice::Reverse | Slice::Address => DataType::BinaryView,
             Slice::StartsWith | Slice::EndsWith => DataType::Boolean,
         })
     }
@@ -63,7 +65,7 @@ impl ScalarUDFImpl for Slicer {
         let types: Vec<_> = args.arg_fields.iter().map(|field| field.data_type()).collect();
         let binary = |ty: &&DataType| holds_bytes(ty) && !is_text(ty);
         match (self.slice, &types[..]) {
-            (Slice::Address, [ty]) if holds_bytes(ty) => {}
+            (Slice::Address | Slice::Reverse, [ty]) if holds_bytes(ty) => {}
             (Slice::Address, _) => {
                 let cause = "`to_address` takes one argument, of binary or hex text";
                 return refusal(cause, "write `to_address(topic1)`");
@@ -99,6 +101,10 @@ impl ScalarUDFImpl for Slicer {
             Slice::StartsWith => test(<[u8]>::starts_with)?,
             Slice::EndsWith => test(<[u8]>::ends_with)?,
             Slice::Substring => Arc::new(substrings(&values, &columns[1], columns.get(2))?),
+            Slice::Reverse => {
+                let reversed = |it: &[u8]| Vec::from_iter(it.iter().rev().copied());
+                Arc::new(values.iter().map(|it| it.map(reversed)).collect::<BinaryViewArray>())
+            }
             Slice::Address => {
                 let whole = |value: &&[u8]| matches!(value.len(), ADDRESS | WORD);
                 let addresses =

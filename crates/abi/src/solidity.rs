@@ -30,8 +30,8 @@ pub fn signatures(text: &str) -> Result<Vec<Item>, String> {
             Err(cause) if !is_variable => return Err(cause),
             Ok(None) | Err(_) => continue,
         };
-        // A library's selectors keep the names of types.
-        if first_word(container) != "library" || item.kind == Some(Kind::Event) {
+        // The selectors of a library's functions keep the names of types.
+        if first_word(container) != "library" || matches!(first_word(text), "error" | "event") {
             let contract = introduced(container).map_or("", |it| it.1);
             item.signature = item
                 .signature
@@ -73,7 +73,7 @@ fn declarations(text: &str) -> Vec<Declaration> {
             _ if opens => true,
             '{' | '}' => {
                 braces = if next == '{' { braces + 1 } else { braces.saturating_sub(1) };
-                braces == 0 && first_word(&pending) != "import"
+                braces == 0 && !matches!(first_word(&pending), "import" | "using")
             }
             _ if braces > 0 => false,
             ';' => true,
@@ -145,14 +145,14 @@ fn up_to_parameters(function: &str) -> &str {
 
 fn signature(text: &str) -> Result<Option<Item>, String> {
     let word = first_word(text);
-    if text.is_empty() || is_keyword(word) && !matches!(word, "event" | "function") {
+    if text.is_empty() || is_keyword(word) && !matches!(word, "error" | "event" | "function") {
         return Ok(None);
     }
     let head = text.split_once('(').map_or("", |(head, _)| head);
     let (kind, name) = match head.split_whitespace().collect::<Vec<_>>()[..] {
         ["function"] => return Ok(None),
         ["event", name] => (Some(Kind::Event), name),
-        ["function", name] => (Some(Kind::Call), name),
+        ["function" | "error", name] => (Some(Kind::Call), name),
         [name] => (None, name),
         _ => return Err(format!("`{text:.80}` is neither JSON nor a signature")),
     };

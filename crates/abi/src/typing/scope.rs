@@ -184,6 +184,9 @@ impl Scope<'_> {
         if let Some((slicer, arguments)) = call_of::<Slicer>(expr) {
             return match (slicer.slice, arguments) {
                 (Slice::Address, _) => Kind::Address,
+                (Slice::Reverse, [whole]) => {
+                    self.kind(whole).width().map_or(Kind::untyped(true), Kind::Cut)
+                }
                 (Slice::Substring, [key, _]) if self.kind(key) == Kind::SortKey => {
                     Kind::Number { signed: true }
                 }

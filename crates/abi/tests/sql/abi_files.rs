@@ -268,3 +268,20 @@ async fn a_type_that_an_unseen_base_could_shadow_is_refused_until_the_file_has_t
         assert_eq!(rows(&with_file(&text), &is("Made", "address")).await, ["true"], "{call}");
     }
 }
+
+#[tokio::test]
+async fn an_error_is_decoded_as_a_call_is() {
+    let json =
+        json!([{"type": "error", "name": "TooFew", "inputs": [{"name": "n", "type": "uint8"}]}]);
+    let solidity = "type Kind is uint8; using {same as ==} for Kind global;
+                    library Errors { error TooFew(Kind n); }";
+    for (file, item) in [
+        (&*json.to_string(), "token.TooFew"),
+        (solidity, "token.TooFew"),
+        (solidity, "error TooFew(uint8 n)"),
+    ] {
+        let data = "unhex(hex(call_selector('TooFew(uint8)')) || lpad('9', 64, '0'))";
+        let sql = format!("SELECT decode_call('{item}', {data})['n']");
+        assert_eq!(outcome(&with_file(file), &sql).await, "9", "{file}");
+    }
+}

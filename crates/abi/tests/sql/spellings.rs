@@ -555,6 +555,27 @@ async fn a_cast_takes_the_pieces_that_owe_nothing_to_hex() {
 }
 
 #[tokio::test]
+async fn words_take_masks_and_shifts_and_bytes_are_reversed() {
+    let (range, packed) = ("is out of range", "((to_uint256(n) << 160) | 4660)");
+    expect(&[
+        (&format!("({packed} >> 160)::INT"), "1000"),
+        (&format!("({packed} & 65535)::INT + ({packed} & 0xff)::INT"), "4712"),
+        (&format!("({packed} & (power(2, 160) - 1))::INT"), "4660"),
+        ("(u.most & 340282366920938463463374607431768211455) >> 127 = 1", "true"),
+        ("(u.most XOR (u.most - 5))::INT", "5"),
+        ("((s.less * 7) >> 1)::INT", "-4"),
+        ("((s.less << 8) & -3)::INT + (s.less & 255)::INT", "-1"),
+        ("u.most << 1", range),
+        ("u.most >> 256", range),
+        ("u.most >> -1", range),
+        ("ones & 255", "write `to_uint256(ones)`"),
+        ("to_uint256(reverse(substr(short, 1, 2)))::INT", "10944"),
+        ("to_int256(reverse(substr(short, 1, 1)))::INT", "-64"),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn an_address_may_have_spaces_around_it_or_the_prefix_of_postgresql() {
     for spelt in ["' ' || low", "mixed || chr(9)", "bare || chr(160)", r"'\x' || bare"] {
         let spelt = format!("({spelt})");

@@ -195,10 +195,33 @@ fn fits(value: &Expr, from: &DataType, to: &DataType) -> bool {
         {
             call.args.iter().all(|item| fits(item, from.data_type(), to.data_type()))
         }
+        (_, DataType::Timestamp(..), DataType::Timestamp(unit, _))
+            if *unit >= TimeUnit::Millisecond && has_whole_millis(value) =>
+        {
+            true
+        }
         _ => match constant(value) {
             Some(value) if !from.is_nested() => holds(&value, to),
             _ => keeps_value(from, to),
         },
+    }
+}
+
+/// The clock has no finer digits, whatever its type says.
+fn has_whole_millis(time: &Expr) -> bool {
+    match time {
+        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+            ("now", []) => true,
+            ("date_trunc", [_, time]) => has_whole_millis(time),
+            _ => false,
+        },
+        Expr::Cast(cast) => has_whole_millis(&cast.expr),
+        Expr::BinaryExpr(sum) => {
+            let is_whole = matches!(constant(&sum.right), Some(ScalarValue::IntervalMonthDayNano(Some(it)))
+                if it.nanoseconds % 1_000_000 == 0);
+            is_whole && has_whole_millis(&sum.left)
+        }
+        _ => false,
     }
 }
 

@@ -59,6 +59,10 @@ async fn an_implied_cast_that_would_change_a_value_is_refused() {
         "timezone('Asia/Tokyo', n)",
     ];
     on_row(&refused.map(|expr| (expr, REFUSED))).await;
+    for clock in ["now()", "current_timestamp + INTERVAL '1' DAY", "date_trunc('day', now())"] {
+        let next = |unit| format!("lead(to_timestamp_{unit}(5), 1, {clock}) OVER () IS NULL");
+        on_row(&[(&next("micros"), "false"), (&next("seconds"), REFUSED)]).await;
+    }
     on_row(&[("lag(n, 1, 2.0) OVER ()", "2"), ("lag(fee, 1, 0.5) OVER ()", "0.5")]).await;
     expect(&[
         ("SELECT gas FROM blocks UNION ALL SELECT '0'", REFUSED),

@@ -94,7 +94,7 @@ fn csv_as_people_save_it_is_the_same_lookup_or_is_refused_with_the_cause() {
         (b"ETH,1/2/2024\n", "`1/2/2024` is a value"),
         (b"USDC,TRUE\nDAI,FALSE\n", "`TRUE` is a value"),
         (b"name,Name\na,b\n", "is there twice"),
-        (b",name\n0,a\n", "column 1 has a value, but no name"),
+        (b"name,\na,0\n", "column 2 has a value, but no name"),
         (b"a,b;c\n1,2;3\n", "could be the delimiter"),
         (b"", "it is empty"),
     ] {
@@ -104,6 +104,24 @@ fn csv_as_people_save_it_is_the_same_lookup_or_is_refused_with_the_cause() {
     cluster.write("c.csv", "1inch,24h,0x_fee,e,nan,2024_total,0x\n1,2,3,4,5,6,7\n");
     cluster.ok("import c c.csv --lookup");
     cluster.run("import b a.csv").exits(2).says("--lookup");
+}
+
+#[test]
+fn lists_with_zeros_an_index_or_spaces_are_imported() {
+    let cluster = Cluster::start("");
+    for (table, text, first) in [
+        ("zeros", "n,symbol\n6,ONE\0\n", serde_json::json!({"n": 6, "symbol": "ONE\0"})),
+        ("pandas", ",n\n0,6\n", serde_json::json!({"unnamed": 0, "n": 6})),
+        (
+            "spaces",
+            "n, a, b\n6 , \"x, y\", \n",
+            serde_json::json!({"n": 6, "a": "x, y", "b": null}),
+        ),
+    ] {
+        cluster.write("k.csv", text);
+        cluster.ok(&format!("import {table} k.csv --lookup"));
+        assert_eq!(rows(&cluster, table)[0], first);
+    }
 }
 
 #[test]

@@ -70,7 +70,10 @@ impl<'a> Sheet<'a> {
     }
 
     fn with(text: &'a str, at: usize, delimiter: u8) -> Result<Self, Flaw> {
-        let mut rows = Records { text, at, delimiter };
+        let header = text[at..].split(['\r', '\n']).next().unwrap_or_default();
+        let mut later_names = header.split(char::from(delimiter)).skip(1).peekable();
+        let is_spaced = later_names.peek().is_some() && later_names.all(|it| it.starts_with(' '));
+        let mut rows = Records { text, at, delimiter, is_spaced };
         let empty = || Flaw { at, cause: "it is empty".into(), hint: ONE_TABLE };
         Ok(Self { header: rows.next().ok_or_else(empty)??.1, rows })
     }
@@ -101,11 +104,16 @@ struct Records<'a> {
     text: &'a str,
     at: usize,
     delimiter: u8,
+    /// The header has a space after each delimiter, so spaces around a field are no part of it.
+    is_spaced: bool,
 }
 
 impl<'a> Records<'a> {
     /// Stops at what ends the field.
     fn field(&mut self) -> Result<Option<Cow<'a, str>>, Flaw> {
+        if self.is_spaced {
+            self.at = self.text.len() - self.text[self.at..].trim_start_matches(' ').len();
+        }
         let (start, rest, delimiter) = (self.at, &self.text[self.at..], self.delimiter);
         let is_end = |byte: u8| [delimiter, b'\r', b'\n'].contains(&byte);
         let Some(quoted) = rest.strip_prefix('"') else {
@@ -116,7 +124,8 @@ impl<'a> Records<'a> {
                 return Err(Flaw { at: start, cause, hint: QUOTING });
             }
             self.at += length;
-            return Ok((length > 0).then(|| field.into()));
+            let field = if self.is_spaced { field.trim_end_matches(' ') } else { field };
+            return Ok((!field.is_empty()).then(|| field.into()));
         };
         let (flaw, mut from) =
             (|cause: &str| Flaw { at: start, cause: cause.into(), hint: QUOTING }, 0);

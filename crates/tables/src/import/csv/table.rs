@@ -23,6 +23,7 @@ use super::{MAX_SHOWN_CHARS, looks, types};
 
 const BATCH_ROWS: usize = 8192;
 const GROUP_ROWS: usize = 128 << 10;
+const INDEX: &str = "unnamed";
 const NAMING: &str = "the first row must give each column a name of its own, which is no number, \
     time or hex. Add such a row, or rename the column";
 
@@ -30,6 +31,8 @@ pub struct Table<'a> {
     pub name: String,
     text: &'a str,
     sheet: Sheet<'a>,
+    /// Whether its first column has values and no name, as pandas and R write their index.
+    has_index: bool,
 }
 
 fn refusal(name: &str, before: &str, cause: &str, hint: &str) -> Problem {
@@ -40,8 +43,9 @@ fn refusal(name: &str, before: &str, cause: &str, hint: &str) -> Problem {
 impl<'a> Table<'a> {
     pub fn new(name: &str, bytes: &'a [u8]) -> Result<Self, Problem> {
         let text = bytes.utf8_chunks().next().map_or("", |it| it.valid());
-        // UTF-16 without a mark has a zero in every other byte.
-        if let Some(end) = text.find('\0').or((text.len() < bytes.len()).then_some(text.len())) {
+        // UTF-16 without a mark has a zero in every other byte. Some tokens' symbols have zeros too.
+        let header = text.split(['\r', '\n']).next().unwrap_or_default();
+        if let Some(end) = header.find('\0').or((text.len() < bytes.len()).then_some(text.len())) {
             let hint = "a lookup is Parquet, or uncompressed CSV that is saved as UTF-8. Convert the \
                         file, or leave it out with `--only`";
             return Err(refusal(name, &text[..end], "it is not UTF-8 text", hint));
@@ -49,7 +53,10 @@ impl<'a> Table<'a> {
         let text = text.trim_start_matches('\u{feff}');
         let sheet =
             Sheet::new(text).map_err(|it| refusal(name, &text[..it.at], &it.cause, it.hint))?;
-        let table = Self { name: name.to_owned(), text, sheet };
+        let is_empty = |field: &Option<Cow<str>>| field.as_deref().is_none_or(str::is_empty);
+        let has_index = is_empty(&sheet.header[0])
+            && sheet.rows().map_while(Result::ok).any(|(_, row)| !is_empty(&row[0]));
+        let table = Self { name: name.to_owned(), text, sheet, has_index };
         match table.flaw_of_header() {
             Some(cause) => Err(Problem::invalid(format!("{name}: {cause}")).hint(NAMING)),
             None => Ok(table),
@@ -59,7 +66,9 @@ impl<'a> Table<'a> {
     /// Each with its place in a row.
     fn columns(&self) -> impl Iterator<Item = (usize, &str)> {
         let names = self.sheet.header.iter().enumerate();
-        names.filter_map(|(at, name)| Some((at, name.as_deref().filter(|it| !it.is_empty())?)))
+        let named =
+            names.filter_map(|(at, name)| Some((at, name.as_deref().filter(|it| !it.is_empty())?)));
+        self.has_index.then_some((0, INDEX)).into_iter().chain(named)
     }
 
     pub fn names(&self) -> impl Iterator<Item = &str> {
@@ -80,7 +89,7 @@ impl<'a> Table<'a> {
         let is_value = |name| looks::is_value(name) || types::NULLS.contains(&name) && !*is_header;
         let shown =
             |name: &str, what| Some(format!("the column name `{name:.MAX_SHOWN_CHARS$}` {what}"));
-        if names().next().is_none() {
+        if names().nth(self.has_index.into()).is_none() {
             Some("its first row has no column names".into())
         } else if let Some(value) = names().find(|it| is_value(it.trim())) {
             Some(format!(
@@ -167,7 +176,8 @@ impl<'a> Table<'a> {
 
     /// Whether a word stands above a number or a time, as no value of that column would.
     fn shows_its_header(&self) -> bool {
-        let words = self.columns().filter(|(_, name)| !types::is_null(name, &DataType::Null));
+        let written = self.columns().skip(self.has_index.into());
+        let words = written.filter(|(_, name)| !types::is_null(name, &DataType::Null));
         let words = words.map(|(at, _)| at).collect_vec();
         let mut rows = self.sheet.rows().map_while(Result::ok);
         rows.any(|(_, row)| words.iter().any(|at| row[*at].as_deref().is_some_and(looks::is_value)))
