@@ -43,7 +43,9 @@ class Tally:
         queries = self.total("queries")
         for heading in headings:
             total = self.total(heading)
-            print(heading if heading == "compared" else f"{heading}: {total} ({total / queries:.2%})")
+            print(
+                heading if heading == "compared" else f"{heading}: {total} ({total / queries:.2%})"
+            )
             for key, count in self.counts.most_common():
                 if key[0] == heading:
                     print(f"{count:9} {key[1]}")

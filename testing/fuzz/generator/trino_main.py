@@ -174,7 +174,9 @@ def main() -> int:
             record(trino)
             return 0
         first, count = options.seed, options.per_seed if trino else RECORDED_QUERIES
-        seeds = range(first, first + math.ceil(options.queries / count)) if trino else RECORDED_SEEDS
+        seeds = (
+            range(first, first + math.ceil(options.queries / count)) if trino else RECORDED_SEEDS
+        )
         print(f"seeds {seeds[0]} to {seeds[-1]}", flush=True)
         job = partial(work, options.binaries, count, trino.port if trino else None)
         with ProcessPoolExecutor(options.jobs) as pool:

@@ -177,14 +177,15 @@ class Generator:
         call = self.fill(rng.choice(AGGREGATES[type]), scope, 1)
         return f"{call} {rng.choice([over, f'OVER ({partition})'])}", type
 
-    def aggregate(self, scope: Columns) -> tuple[str, Type]:
+    def aggregate(self, scope: Columns, block: str) -> tuple[str, Type]:
         rng, type = self.rng, self.rng.choice(list(AGGREGATES))
         value = self.expr(Type.INT, scope, 1)
         if rng.random() < 0.3:
             forms = [
                 (f"array_agg({value} ORDER BY {value} DESC)", Type.LIST),
                 (f"max_by({value} % 2, {value})", Type.INT),
-                (f"count(DISTINCT {value})", Type.INT),
+                # Trino 434 ignores the `DISTINCT` of a constant.
+                (f"count(DISTINCT {value} * sign({block}))", Type.INT),
             ]
             return rng.choice(forms)
         test = f" FILTER (WHERE {self.expr(Type.BOOL, scope, 1)})" * (rng.random() < 0.2)
@@ -199,13 +200,15 @@ class Generator:
         items = [(self.expr(it, scope), it) for it in types[: 1 if kind == "group" else 3]]
         tail = f" GROUP BY {'1, 2' if has_blocks else '1'}" if kind == "group" else ""
         if kind == "group":
-            items += [self.aggregate(scope) for _ in range(2)]
+            items += [self.aggregate(scope, block) for _ in range(2)]
             tail += " HAVING count(*) > 1" * (rng.random() < 0.2)
         if kind == "window":
             items.append(self.window(scope, block))
         items = [(block, Type.INT)] * has_blocks + items
         names = ["block_number"] * has_blocks + [self.name("c") for _ in items[has_blocks:]]
-        listed = ", ".join(f"{text} AS {name}" for (text, _), name in zip(items, names, strict=True))
+        listed = ", ".join(
+            f"{text} AS {name}" for (text, _), name in zip(items, names, strict=True)
+        )
         sql = f"SELECT {'DISTINCT ' * (kind == 'distinct')}{listed} FROM {source}{tail}"
         if kind == "union":
             source, scope, block = self.source(0)

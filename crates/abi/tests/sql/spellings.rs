@@ -568,7 +568,7 @@ async fn words_take_masks_and_shifts_and_bytes_are_reversed() {
         ("u.most << 1", range),
         ("u.most >> 256", range),
         ("u.most >> -1", range),
-        ("ones & 255", "write `to_uint256(ones)`"),
+        ("ones & 255", "not known to be a signed"),
         ("to_uint256(reverse(substr(short, 1, 2)))::INT", "10944"),
         ("to_int256(reverse(substr(short, 1, 1)))::INT", "-64"),
     ])

@@ -211,7 +211,7 @@ fn fits(value: &Expr, from: &DataType, to: &DataType) -> bool {
 fn has_whole_millis(time: &Expr) -> bool {
     match time {
         Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-            ("now", []) => true,
+            ("now" | "current_timestamp", []) => true,
             ("date_trunc", [_, time]) => has_whole_millis(time),
             _ => false,
         },

@@ -4,9 +4,8 @@
 use std::cmp::Ordering;
 
 use super::casts::unify;
-use super::exact::Exact;
 use crate::expr::{Expr, Form, Node, Operation};
-use crate::types::{MAX_DIGITS, Type, VARCHAR};
+use crate::types::{Type, VARCHAR};
 use crate::value::{Outcome, Value, ok};
 use crate::{Result, unsupported};
 
@@ -26,19 +25,6 @@ fn comparable(values: Vec<Expr>, what: &str, is_ordered: bool) -> Result<(Vec<Ex
 pub fn compare(operator: &str, left: Expr, right: Expr) -> Result<Expr> {
     let is_ordered = !matches!(operator, "=" | "<>");
     let holds = holds(operator);
-    if let (Some(a), Some(b)) = (left.ty.as_decimal(), right.ty.as_decimal())
-        && (a.0 - a.1).max(b.0 - b.1) + a.1.max(b.1) > MAX_DIGITS
-    {
-        // No decimal holds both.
-        let (types, scale) = ([left.ty.clone(), right.ty.clone()], a.1.max(b.1).into());
-        let kernel = move |it: &[Value]| {
-            let [a, b] = [0, 1].map(|at| Exact::of(&it[at], &types[at]).at_scale(scale));
-            ok(holds(a.cmp(&b)))
-        };
-        return Ok(
-            Operation::new(&format!("exact {operator}"), kernel).call([left, right], Type::Boolean)
-        );
-    }
     let (sides, ty) = comparable(vec![left, right], &format!("`{operator}`"), is_ordered)?;
     let is_number = |it: &Expr| it.known().is_some_and(|it| !it.is_nan());
     let native = match (operator, &sides[0].node) {

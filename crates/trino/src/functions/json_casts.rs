@@ -5,7 +5,7 @@ use itertools::Itertools;
 use super::casts::{convert, double_text, parse, print};
 use super::json_text::{Json, Members, Parser, is_whole, of_double};
 use super::maps;
-use crate::types::Type;
+use crate::types::{BIGINT, Type};
 use crate::value::{Outcome, Owned, Value, fail, ok};
 
 fn is_key(ty: &Type) -> bool {
@@ -37,7 +37,7 @@ pub fn read(text: &str, ty: &Type) -> Outcome {
 fn value(json: Json, ty: &Type) -> Outcome {
     let double = |digits: &str| digits.parse().unwrap_or(f64::NAN);
     match (json, ty) {
-        (json, Type::Json) => ok(json.rewritten(Members::Sorted).to_string()),
+        (json, Type::Json) => ok(format!("{:#}", json.rewritten(Members::Sorted))),
         (Json::Null, _) => Ok(Value::Null),
         (Json::Array(items), Type::Array(item)) => {
             items.into_iter().map(|it| value(it, item)).collect()
@@ -65,6 +65,9 @@ fn value(json: Json, ty: &Type) -> Outcome {
         (Json::Text(text), _) if !ty.is_nested() => parse(&text, ty),
         (Json::Boolean(it), _) if !ty.is_nested() => {
             convert(&Value::Boolean(it), &Type::Boolean, ty)
+        }
+        (Json::Number(digits), Type::Boolean) if is_whole(&digits) => {
+            ok(parse(&digits, &BIGINT)?.int() != 0)
         }
         (Json::Number(digits), Type::Boolean) => ok(double(&digits) != 0.0),
         (Json::Number(digits), Type::Varchar(_)) if !is_whole(&digits) => {

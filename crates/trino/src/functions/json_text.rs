@@ -196,7 +196,7 @@ fn write_text(text: &str, f: &mut fmt::Formatter<'_>) -> fmt::Result {
             '\t' => f.write_str("\\t")?,
             '\u{8}' => f.write_str("\\b")?,
             '\u{c}' => f.write_str("\\f")?,
-            ' '..='\u{ffff}' => f.write_char(char)?,
+            ' '.. if char.len_utf16() == 1 || f.alternate() => f.write_char(char)?,
             _ => {
                 char.encode_utf16(&mut [0; 2]).iter().try_for_each(|it| write!(f, "\\u{it:04X}"))?
             }
@@ -205,6 +205,7 @@ fn write_text(text: &str, f: &mut fmt::Formatter<'_>) -> fmt::Result {
     f.write_char('"')
 }
 
+/// Only `{:#}` leaves characters beyond 16 bits as they are.
 impl fmt::Display for Json<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         deeper(|| match self {
@@ -212,12 +213,20 @@ impl fmt::Display for Json<'_> {
             Self::Boolean(it) => write!(f, "{it}"),
             Self::Number(digits) => f.write_str(digits),
             Self::Text(text) => write_text(text, f),
-            Self::Array(items) => write!(f, "[{}]", items.iter().format(",")),
+            Self::Array(items) => {
+                f.write_char('[')?;
+                items.iter().format(",").fmt(f)?;
+                f.write_char(']')
+            }
             Self::Object(members) => {
-                let members = members.iter().format_with(",", |(key, value), write| {
-                    write(&format_args!("{}:{value}", Json::Text(Cow::Borrowed(key))))
-                });
-                write!(f, "{{{members}}}")
+                f.write_char('{')?;
+                for (at, (key, value)) in members.iter().enumerate() {
+                    f.write_str(if at == 0 { "" } else { "," })?;
+                    write_text(key, f)?;
+                    f.write_char(':')?;
+                    value.fmt(f)?;
+                }
+                f.write_char('}')
             }
         })
     }

@@ -69,7 +69,7 @@ i != j
 i < j
 i <= b
 i > m
-m >= w
+m >= w % 1000
 m = 1
 d = e
 d <> e

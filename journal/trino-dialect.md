@@ -1,0 +1,59 @@
+# The Trino dialect is a typed translation
+
+## The problem
+
+A team that ported 21 of Dune's Spellbook models had to edit 14, and at most 56% of all 7,481 would have been accepted. Worse, accepted SQL could
+mean something else: a real Trino showed 24 kinds of silent difference, from nulls in `concat` to casts that round.
+
+## Options
+
+None but the last was built. They were weighed against those 24 kinds.
+
+| Option | Why not |
+|---|---|
+| Rewrite the text without types, as SQLGlot does | A third of the kinds depend on types: integer widths, decimal scales, how a double prints, what `date_trunc` gives. Whatever it does not know passes through with our meaning |
+| Swap functions and add rules inside DataFusion's planner | Its coercions and its names decide before any rule runs, and what is not patched is silently accepted |
+| Build logical plans directly | It would bypass the fifty patches over DataFusion that act on a query's text |
+| **Check names and types by Trino's rules, and write the default dialect** | Chosen. What is not listed cannot be written out, so refusal is the default. Routes, stages and keys need to know nothing |
+
+## How it works
+
+The lowered text leaves nothing implicit: every column has its table, every operand has the other's type, and every order says where nulls go.
+The default dialect's lenience for hex is switched off for it, and its 256-bit numbers are kept.
+
+Each operation has one kernel on single values. Those that mean the same in both dialects, such as comparisons and integer arithmetic, also have
+a template, which is used where it can be. The rest become *programs*: functions that run kernels row by row. `TRY` and lambdas put their whole
+body in one program. So `TRY` is exact, and does not depend on nulls passing upward, and the engine never sees a lambda. The price is that
+native operations exist twice. The recorder therefore asks for each expression both bare and under `TRY`.
+
+- **Stored layouts stay.** Casting an unsigned block column or a timestamp in milliseconds at the scan would hide statistics and keys. So constants
+  are written in the column's type, and a column is converted only where it meets another layout.
+- **`b <> 0 AND a / b > 1` must not fail.** Trino stops at the first false operand, and DataFusion computes all. A condition that ordinary values
+  can fail is put in a `CASE` behind those before it, unless it may be a join's key.
+- **Equality of doubles and arrays differs** for NaN and for nulls inside. In a condition, null is as good as false, so such a value is made null
+  and the join stays a hash join.
+- **Two kinds of failure.** `TRY` hides only what fails in Trino too. A value that is merely beyond the dialect, such as another time zone, fails.
+
+## What the judge found
+
+The kernels were written from Trino's documentation and 23 probes. Of the first 1,100 or so recorded queries, 19 differed:
+
+| Guess | Trino |
+|---|---|
+| Text may have spaces around it when cast to a decimal, as to a double | It may not |
+| A `REAL` prints its shortest digits | Seven |
+| An array with a null appended has it as an item | It is null |
+| Years elapse as Joda counts them | They are months divided by 12 |
+| `date_format` cuts to milliseconds, as `date_diff` does | It rounds |
+| `json_query` of empty text is null | It is the text `null` |
+
+**The first recorder proved less than it seemed to.** For an expression that fails on some row, it asked for `TRY(x)` beside
+`CASE WHEN TRY(x) IS NOT NULL THEN x END`. Trino computed the shared `x` first, so all 90 or so such queries failed, and passed by failing here too. The decimal's
+spaces showed only in `TRY_CAST`, which gave it away. They are separate queries now, and found three more differences.
+
+**Trino is wrong once.** Version 434 counts every row for `count(DISTINCT 2)`. We give 1, and the generator avoids it.
+
+## What no judge saw
+
+Dune's additions follow its documentation. It does not say what `-x` of a `UINT256` is (taken as `INT256`), how a double rounds to one, what type an
+integer constant of over 64 bits has (taken as `UINT256`), or what `varbinary_substring` does outside its value (taken as `substr`).
