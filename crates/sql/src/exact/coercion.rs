@@ -211,10 +211,11 @@ fn fits(value: &Expr, from: &DataType, to: &DataType) -> bool {
 fn has_whole_millis(time: &Expr) -> bool {
     match time {
         Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-            ("now" | "current_timestamp", []) => true,
+            ("now", []) => true,
             ("date_trunc", [_, time]) => has_whole_millis(time),
             _ => false,
         },
+        Expr::Alias(alias) => has_whole_millis(&alias.expr),
         Expr::Cast(cast) => has_whole_millis(&cast.expr),
         Expr::BinaryExpr(sum) => {
             let is_whole = matches!(constant(&sum.right), Some(ScalarValue::IntervalMonthDayNano(Some(it)))
