@@ -267,8 +267,10 @@ impl RowCount {
 /// Only advice: what counts is what a bundle holds when a commit is decided.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DigestPage {
-    /// Leaves out the bundles that are absent, or whose rows have no digest.
+    /// Leaves out the bundles that are absent or `empty`, or whose rows have no digest.
     pub bundles: Vec<(BundleId, HeldRows)>,
+    /// Those that hold [`HeldRows::NONE`].
+    pub empty: BundleSet,
     /// Where the next page starts.
     pub next: Option<BundleId>,
 }
@@ -277,6 +279,10 @@ pub struct DigestPage {
 pub struct HeldRows {
     pub digest: RowDigest,
     pub bytes: u64,
+}
+
+impl HeldRows {
+    pub const NONE: Self = Self { digest: RowDigest::EMPTY, bytes: 0 };
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -22,6 +22,8 @@ pub(crate) struct Job {
     pub stage: Stage,
     /// What users see. It follows `stage` once a takeover could no longer take it back.
     pub shown: Option<BundleState>,
+    /// It is stored by itself, and not only in its page.
+    pub has_record: bool,
 }
 
 #[derive(Debug)]
@@ -160,6 +162,7 @@ impl Job {
             attempts: self.attempts,
             was_unresolved: self.was_unresolved,
             shown: self.shown,
+            has_record: self.has_record,
             stage: Stage::Working(Box::new(working)),
             ..Self::default()
         }

@@ -14,6 +14,7 @@ mod config;
 pub mod ends;
 mod interface;
 mod job;
+mod jobs;
 mod meter;
 mod outbox;
 mod panics;
@@ -107,6 +108,9 @@ impl Scheduler {
         }
         loop {
             self.advance();
+            for run in self.runs.values_mut() {
+                run.jobs.save_pages(&run.header.run, &mut self.out);
+            }
             let ready = self.out.flush();
             if ready.is_empty() {
                 return self.out.take_actions();

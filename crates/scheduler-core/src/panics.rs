@@ -118,7 +118,8 @@ impl Scheduler {
     pub(crate) fn park(&mut self, id: &RunId) {
         self.out.act(Action::Alarm(parked(id)));
         let run = self.runs.get_mut(id).expect("it was just recovered");
-        let sealed = run.jobs.iter().filter(|(_, job)| matches!(job.stage, Stage::Sealed(_)));
+        let sealed =
+            run.jobs.single().iter().filter(|(_, job)| matches!(job.stage, Stage::Sealed(_)));
         for bundle in Vec::from_iter(sealed.map(|(bundle, _)| *bundle)) {
             run.show(bundle, BundleState::Unresolved);
         }

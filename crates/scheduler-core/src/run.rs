@@ -7,16 +7,17 @@ use rangemap::RangeSet;
 use rebundle_model::api::runs::{BundleState, Counts, ErrorGroup};
 use rebundle_model::inspection_link::InspectionId;
 use rebundle_model::plan::RunPlan;
-use rebundle_model::state::Change;
 use rebundle_model::worker_link::{Failure, SpanResult};
 use rebundle_model::{
     BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, JobId, RunId, TableId, Tick, WorkerId,
 };
 
 use crate::job::{Job, Stage, Verdict, Working};
+use crate::jobs::Jobs;
 use crate::meter::Meter;
+use crate::outbox::Outbox;
 use crate::runs::{Comparison, HeldBack, Recheck, Trial};
-use crate::stored::{self, FunctionSpec, Header, Purpose, Spec};
+use crate::stored::{FunctionSpec, Header, Purpose, Spec};
 use crate::work::{Inputs, Seat, TrackRecord};
 use crate::{CallId, LinkId};
 
@@ -49,8 +50,7 @@ pub(crate) struct Run {
     pub cost_changed: bool,
     pub cost_saved_at: Tick,
 
-    /// Only bundles that were ever leased or sealed.
-    pub jobs: BTreeMap<BundleId, Job>,
+    pub jobs: Jobs,
     /// Known once it has `inputs`.
     pub held_back: HeldBack,
     pub trial: Trial,
@@ -87,7 +87,7 @@ pub(crate) struct Run {
 }
 
 impl Run {
-    pub fn new(header: Header, spec: Spec, mut jobs: BTreeMap<BundleId, Job>, now: Tick) -> Self {
+    pub fn new(header: Header, spec: Spec, mut jobs: Jobs, now: Tick) -> Self {
         let comparison = Comparison::new(&header, &spec);
         let total = spec.bundles.len();
         let mut run = Self {
@@ -122,7 +122,15 @@ impl Run {
             record: TrackRecord::new(now),
             settling: Meter::new(now),
         };
-        for bundle in run.jobs.keys().copied().collect::<Vec<_>>() {
+        for (count, job) in run.jobs.retired() {
+            let verdict = job.verdict().expect("it is settled");
+            run.settled += count;
+            run.rows += count * verdict.rows().unwrap_or(0);
+            run.unchanged += count * u64::from(verdict.is_unchanged());
+            run.counts.pending -= count;
+            *count_of(&mut run.counts, verdict.state()) += count;
+        }
+        for bundle in run.jobs.single().keys().copied().collect::<Vec<_>>() {
             match run.jobs[&bundle].stage {
                 Stage::Working(_) => {}
                 Stage::Sealed(_) => run.sealed += 1,
@@ -137,7 +145,7 @@ impl Run {
         run.record.proven = run.rows > 0;
         // The stored count may include jobs that are still sealed, and are about to be counted again.
         run.header.cost.work.ever_unresolved =
-            run.jobs.values().filter(|job| job.was_unresolved).count() as u64;
+            run.jobs.iter().filter(|(_, job)| job.was_unresolved).count() as u64;
         run
     }
 
@@ -256,6 +264,9 @@ impl Run {
         if self.recheck.is_some() && !self.wants(id.bundle) {
             return None;
         }
+        if !self.has_work_in(id.bundle) {
+            return None;
+        }
         let job = self.job_mut(id.bundle);
         if job.generation == id.generation { job.working_mut() } else { None }
     }
@@ -265,11 +276,11 @@ impl Run {
     }
 
     pub fn job_mut(&mut self, bundle: BundleId) -> &mut Job {
-        self.jobs.entry(bundle).or_default()
+        self.jobs.entry(bundle)
     }
 
-    pub fn save_job(&self, bundle: BundleId) -> Change {
-        stored::put_job(self.id(), bundle, &self.jobs[&bundle])
+    pub fn save_job(&mut self, bundle: BundleId, out: &mut Outbox) {
+        self.jobs.save(&self.header.run, bundle, out);
     }
 
     pub fn show(&mut self, bundle: BundleId, state: BundleState) {
@@ -283,6 +294,7 @@ impl Run {
         self.rows += verdict.rows().unwrap_or(0);
         self.unchanged += u64::from(verdict.is_unchanged());
         self.show(bundle, verdict.state());
+        self.jobs.retire(bundle);
     }
 
     /// Files a settled bundle under the cause of its failure, if it has one.
@@ -317,7 +329,14 @@ impl Run {
 
     pub fn committed(&self) -> impl Iterator<Item = BundleId> {
         let is_committed = |job: &Job| job.verdict().and_then(Verdict::rows).is_some();
-        self.jobs.iter().filter(move |(_, job)| is_committed(job)).map(|(bundle, _)| *bundle)
+        self.jobs.iter().filter(move |(_, job)| is_committed(job)).map(|(bundle, _)| bundle)
+    }
+}
+
+impl crate::Scheduler {
+    pub(crate) fn save_job(&mut self, id: &RunId, bundle: BundleId) {
+        let run = self.runs.get_mut(id).expect("only an unfinished run's jobs change");
+        run.save_job(bundle, &mut self.out);
     }
 }
 

@@ -62,7 +62,10 @@ pub fn page(txn: &Txn, id: &RunId, from: BundleId) -> Result<DigestPage> {
         });
         Ok(digests.collect())
     })?;
-    Ok(DigestPage { bundles, next: rest.iter().next() })
+    let (empty, bundles) = Vec::<(BundleId, HeldRows)>::into_iter(bundles)
+        .partition::<Vec<_>, _>(|it| it.1 == HeldRows::NONE);
+    let empty = empty.into_iter().map(|it| it.0).collect();
+    Ok(DigestPage { bundles, empty, next: rest.iter().next() })
 }
 
 /// What a function's job would put in a bundle that holds `now`. None if it would keep rows that are

@@ -56,8 +56,11 @@ impl Scheduler {
 
     /// The last scheduler may have sent any of these, or none.
     pub(crate) fn recover_sealed_jobs(&mut self, id: &RunId) {
-        let sealed =
-            self.runs[id].jobs.iter().filter(|(_, job)| matches!(job.stage, Stage::Sealed(_)));
+        let sealed = self.runs[id]
+            .jobs
+            .single()
+            .iter()
+            .filter(|(_, job)| matches!(job.stage, Stage::Sealed(_)));
         for job in sealed.map(|(bundle, job)| job.id(id, *bundle)).collect_vec() {
             self.out.count(Rare::SealRecovered);
             self.catalog.queue.recover(job.clone());
@@ -215,7 +218,7 @@ impl Scheduler {
         run.settled += 1;
         run.settling.add(self.now.tick, 1.0);
         run.note_failure(id.bundle);
-        self.out.write(run.save_job(id.bundle));
+        run.save_job(id.bundle, &mut self.out);
         // Shown any sooner, a takeover could turn `committed` back into `unresolved`.
         self.out.when_durable(Then::ShowVerdict(id.clone()));
     }
@@ -231,7 +234,7 @@ impl Scheduler {
         let job = run.job_mut(id.bundle);
         *job = job.successor(Working { recording: true, ..Working::default() });
         run.record.weight_left += run.inputs.as_ref().map_or(0, |inputs| inputs.weight(id.bundle));
-        self.out.write(run.save_job(id.bundle));
+        run.save_job(id.bundle, &mut self.out);
         // A successor that found only the failed generation would throw this one's results away.
         self.out.when_durable(Then::Lease(run.job_id(id.bundle)));
         self.refresh(&id.run, id.bundle);

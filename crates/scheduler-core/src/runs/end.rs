@@ -4,18 +4,17 @@
 //! durable. `closing` is durable before the close is sent, so no later scheduler can resume a run
 //! whose jobs the catalog is about to abandon.
 
-use std::collections::BTreeMap;
-
 use itertools::Itertools;
 use rebundle_model::api::runs::Counts;
 use rebundle_model::catalog_link::RequestId;
 use rebundle_model::state::Change;
 use rebundle_model::worker_link::ToWorker;
-use rebundle_model::{BundleId, BundleSet, Problem, RunId, UnixMillis};
+use rebundle_model::{BundleSet, Problem, RunId, UnixMillis};
 
 use super::calls::Reading;
 use super::start::is_older;
 use crate::job::{Job, Stage, Verdict, Working};
+use crate::jobs::Jobs;
 use crate::outbox::Then;
 use crate::run::{Phase, Run, count_of};
 use crate::stored::{self, Ending, Header, Purpose, Spec, Stop, Summary};
@@ -76,7 +75,8 @@ impl Scheduler {
         self.abandon_reviews(id);
         let run = &self.runs[id];
         let is_leased = |job: &Job| job.working().is_some_and(|job| !job.leases.is_empty());
-        let leased = run.jobs.iter().filter(|(_, job)| is_leased(job)).map(|(bundle, _)| *bundle);
+        let leased =
+            run.jobs.single().iter().filter(|(_, job)| is_leased(job)).map(|(bundle, _)| *bundle);
         for bundle in leased.collect_vec() {
             self.revoke_all(id, bundle);
         }
@@ -102,8 +102,8 @@ impl Scheduler {
         // Resuming would only make the same rows again.
         let is_final = run.header.stop.is_some_and(Stop::is_final);
         let can_try = |it: &Verdict| matches!(it, Verdict::GaveUp(_) | Verdict::Unswapped(_));
-        let is_spent =
-            run.unsealed() == 0 && !run.jobs.values().filter_map(Job::verdict).any(can_try);
+        let is_spent = run.unsealed() == 0
+            && !run.jobs.single().values().filter_map(Job::verdict).any(can_try);
         // A diff that has stopped must not go on holding its tables.
         run.header.closing = is_spent || is_final || run.header.diff.is_some();
         run.header.summary = Some(summary);
@@ -227,13 +227,7 @@ impl Scheduler {
     }
 
     /// Brings an ended run back, with fresh retries for the bundles that failed.
-    pub(super) fn reopen(
-        &mut self,
-        call: CallId,
-        id: &RunId,
-        spec: Spec,
-        mut jobs: BTreeMap<BundleId, Job>,
-    ) {
+    pub(super) fn reopen(&mut self, call: CallId, id: &RunId, spec: Spec, mut jobs: Jobs) {
         // Other runs may have been accepted during the read.
         if let Err(problem) = self.readmits(&self.ended[id]) {
             return self.out.answer(call, Err(problem));
@@ -256,7 +250,7 @@ impl Scheduler {
         self.forgive_panics(id);
         self.out.count(Rare::Resumed);
         self.out.write(header.record(Order::Resume));
-        for (bundle, job) in &mut jobs {
+        for (bundle, job) in jobs.single_mut() {
             match &mut job.stage {
                 Stage::Settled(Verdict::GaveUp(_)) => job.stage = Stage::default(),
                 Stage::Settled(Verdict::Unswapped(_)) => *job = job.successor(Working::default()),
@@ -354,7 +348,7 @@ fn summarise(run: &Run, ended_at: UnixMillis) -> Summary {
     let mut counts =
         Counts { total: run.counts.total, pending: run.unsealed(), ..Counts::default() };
     let (mut rows, mut unchanged) = (0, 0);
-    for verdict in run.jobs.values().filter_map(Job::verdict) {
+    for verdict in run.jobs.iter().filter_map(|(_, job)| job.verdict()) {
         *count_of(&mut counts, verdict.state()) += 1;
         rows += verdict.rows().unwrap_or(0);
         unchanged += u64::from(verdict.is_unchanged());

@@ -22,6 +22,7 @@ use uuid::Uuid;
 
 use crate::Scheduler;
 use crate::job::{Job, Stage, Working};
+use crate::jobs::Jobs;
 use crate::run::Run;
 use crate::stored::{self, Purpose, Spec};
 
@@ -45,12 +46,14 @@ pub(crate) enum Recheck {
 
 impl Recheck {
     /// For a run that has just been loaded.
-    pub fn if_due(spec: &Spec, jobs: &mut BTreeMap<BundleId, Job>) -> Option<Self> {
+    pub fn if_due(spec: &Spec, jobs: &mut Jobs) -> Option<Self> {
         let Purpose::Function(spec) = &spec.purpose else { return None };
         if spec.meaning >= spec.function.language.meaning() {
             return None;
         }
-        jobs.values_mut().filter_map(Job::working_mut).for_each(|job| job.accepted.clear());
+        jobs.single_mut()
+            .filter_map(|(_, job)| job.working_mut())
+            .for_each(|job| job.accepted.clear());
         Some(Self::Due)
     }
 }
@@ -122,7 +125,8 @@ impl Scheduler {
             run.recheck = Some(Recheck::Fetching(next, committed));
             return self.catalog.control.recheck(id.clone());
         }
-        committed.retain(|bundle, _| run.jobs.get_mut(bundle).is_some_and(Job::reopen));
+        committed
+            .retain(|bundle, _| run.jobs.get(bundle).is_some() && run.job_mut(*bundle).reopen());
         run.recheck = Some(Recheck::Comparing { committed, reading: BTreeMap::new() });
         self.change_scan(id);
         self.pass_if_all_compared(id);
@@ -206,8 +210,9 @@ impl Scheduler {
         }
         self.out.write(stored::put(stored::spec_key(id), &run.spec));
         self.out.write(run.header.save());
-        for (bundle, _) in run.jobs.iter().filter(|(_, job)| job.working().is_some()) {
-            self.out.write(run.save_job(*bundle));
+        let working = run.jobs.single().iter().filter(|(_, job)| job.working().is_some());
+        for bundle in working.map(|it| *it.0).collect_vec() {
+            run.save_job(bundle, &mut self.out);
         }
         self.change_scan(id);
     }

@@ -148,7 +148,7 @@ impl Scheduler {
         let is_due = |it: &BundleId| {
             run.is_tiled(*it) && run.needs_review(*it) && run.finished(*it).review == Review::None
         };
-        for bundle in run.jobs.keys().copied().filter(is_due).collect_vec() {
+        for bundle in run.jobs.single().keys().copied().filter(is_due).collect_vec() {
             self.ask_for_review(id, bundle);
             // Or it could be chosen as a probe, which would never be leased.
             self.note_success(&self.runs[id].job_id(bundle));
@@ -171,7 +171,7 @@ impl Scheduler {
             let job = InspectJob { id: inspection, asker, keys: None, question };
             self.on_inspect_request(InspectRequest::Ask(job));
         }
-        self.out.write(self.runs[id].save_job(bundle));
+        self.save_job(id, bundle);
         self.refresh(id, bundle);
     }
 
@@ -198,7 +198,7 @@ impl Scheduler {
             let working = self.reviewed(id, bundle);
             (working.accepted, working.review) = Default::default();
             if is_outage {
-                self.out.write(self.runs[id].save_job(bundle));
+                self.save_job(id, bundle);
                 if !was_outage {
                     self.on_output(job, format!("[waiting to compare its rows: {message}]\n"));
                 }

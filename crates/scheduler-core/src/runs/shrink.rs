@@ -131,7 +131,7 @@ impl Scheduler {
         }
         self.out.count(Rare::HeldBack);
         self.revoke_all(id, bundle);
-        self.out.write(self.runs[id].save_job(bundle));
+        self.save_job(id, bundle);
         self.refresh(id, bundle);
         self.ask_for_release(id);
     }
@@ -141,7 +141,8 @@ impl Scheduler {
         let run = self.runs.get_mut(id).expect("only an unfinished run starts");
         run.begin_trial();
         let Some(inputs) = run.inputs.as_ref().filter(|_| run.holds_back()) else { return };
-        let tiled = run.jobs.keys().filter(|it| run.is_tiled(**it) && !run.needs_review(**it));
+        let tiled =
+            run.jobs.single().keys().filter(|it| run.is_tiled(**it) && !run.needs_review(**it));
         for (bundle, has_rows) in tiled.map(|it| (*it, inputs.has_rows(*it))).collect_vec() {
             self.out.count(Rare::HeldBackRecovered);
             let run = self.runs.get_mut(id).expect("it was just there");
@@ -244,7 +245,7 @@ impl Scheduler {
             return self.ask_for_release(id);
         }
         // The failed bundles may have the rows, so a resumed run is judged again.
-        if run.jobs.values().filter_map(Job::verdict).any(|it| it.failure().is_some()) {
+        if run.jobs.single().values().filter_map(Job::verdict).any(|it| it.failure().is_some()) {
             return self.stop(id, Stop::FailsEverywhere);
         }
         self.out.count(Rare::ShrinkRefused);

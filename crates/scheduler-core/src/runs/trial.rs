@@ -55,7 +55,7 @@ impl Run {
     }
 
     fn has_failed_where_watched(&self) -> bool {
-        self.jobs.iter().any(|(bundle, job)| {
+        self.jobs.single().iter().any(|(bundle, job)| {
             self.function().is_some_and(|it| it.watched.contains(*bundle))
                 && job.verdict().is_some_and(|it| it.failure().is_some())
         })

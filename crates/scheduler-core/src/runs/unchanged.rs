@@ -12,7 +12,7 @@ use rebundle_model::catalog_link::{DigestPage, HeldRows};
 use rebundle_model::digest::Comparing;
 use rebundle_model::job::Manifest;
 use rebundle_model::worker_link::Digests;
-use rebundle_model::{BundleId, JobId, RunId};
+use rebundle_model::{BundleId, BundleSet, JobId, RunId};
 
 use crate::config::sabotaged;
 use crate::job::Accepted;
@@ -35,8 +35,10 @@ const SAMPLE_CANDIDATES: usize = 8192;
 const UPLOAD_BYTES: u64 = 256 << 10;
 
 pub(crate) struct Comparison {
+    /// Of the bundles that are not sealed yet.
     held: BTreeMap<BundleId, HeldRows>,
-    /// `held` is complete below this bundle.
+    empty: BundleSet,
+    /// Those are complete below this bundle.
     next_page: Option<BundleId>,
     /// The first page did not come with the open. The run starts once it is here.
     pub(super) is_awaited: bool,
@@ -55,9 +57,9 @@ struct Evidence {
 impl Comparison {
     pub(crate) fn new(header: &Header, spec: &Spec) -> Self {
         let compares = matches!(&spec.purpose, Purpose::Function(it) if !it.rewrite);
-        let (held, unchanged, changed) = Default::default();
+        let (held, empty, unchanged, changed) = Default::default();
         let is_awaited = compares && header.opened.is_some();
-        Self { held, next_page: Some(BundleId(0)), is_awaited, unchanged, changed }
+        Self { held, empty, next_page: Some(BundleId(0)), is_awaited, unchanged, changed }
     }
 
     fn observe(&mut self, is_unchanged: bool, bytes: u64) {
@@ -98,7 +100,8 @@ impl Run {
 
     /// The rows that the job may keep. A later generation follows one that could not.
     fn held_for(&self, job: &JobId) -> Option<&HeldRows> {
-        self.comparison.held.get(&job.bundle).filter(|_| job.generation == 0)
+        let empty = || self.comparison.empty.contains(job.bundle).then_some(&HeldRows::NONE);
+        self.comparison.held.get(&job.bundle).or_else(empty).filter(|_| job.generation == 0)
     }
 
     /// For a job whose results tile its input.
@@ -167,6 +170,7 @@ impl Scheduler {
         let Some(run) = self.runs.get_mut(id) else { return };
         if run.next_digests() == Some(from) {
             run.comparison.held.extend(page.bundles);
+            run.comparison.empty = run.comparison.empty.union(&page.empty);
             run.comparison.next_page = page.next;
             match page.next {
                 Some(next) => self.catalog.control.fetch_digests(id.clone(), next),
@@ -224,7 +228,9 @@ impl Scheduler {
 
     /// For a job that [`Self::compare`] has passed, under this scheduler or an earlier one.
     pub(crate) fn take_manifest(&mut self, id: &RunId, bundle: BundleId) -> Manifest {
-        let manifest = self.runs[id].manifest(bundle);
+        let run = self.runs.get_mut(id).expect("only an unfinished run seals");
+        let manifest = run.manifest(bundle);
+        run.comparison.held.remove(&bundle);
         if matches!(manifest, Manifest::Unchanged(_)) {
             self.out.count(Rare::SealedUnchanged);
         }

@@ -145,7 +145,16 @@ impl From<JobRecord> for Job {
                 VerdictRecord::Refused(why) => Verdict::Refused(Box::new(why.into())),
             }),
         };
-        Self { generation, attempts, commits_sent, asks_sent, was_unresolved, stage, shown: None }
+        Self {
+            generation,
+            attempts,
+            commits_sent,
+            asks_sent,
+            was_unresolved,
+            stage,
+            shown: None,
+            has_record: true,
+        }
     }
 }
 

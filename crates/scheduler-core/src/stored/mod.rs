@@ -7,7 +7,8 @@
 //! | `live/heat/<table>` | the bundles of a source that cost more than their size says |
 //! | `live/panics/<release>/<run>` | how often a step of that run has panicked |
 //! | `run/<run>/spec` | what the run does |
-//! | `run/<run>/job/<bundle>` | a job that has a result, a failure or an outcome |
+//! | `run/<run>/job/<bundle>` | a job that has a result, files to commit, a failure or a later generation |
+//! | `run/<run>/page/<page>` | the other sealed and settled jobs of 64 bundles. Earlier formats have none |
 //! | `logs/<run>/…` | what its function printed |
 //! | `closed/<run>` | the header of a closed run |
 //! | `history/<place>` | the same again, newest first, so that a listing can stop early |
@@ -16,6 +17,7 @@
 
 mod job;
 pub mod migrations;
+pub(crate) mod page;
 mod run;
 
 use std::cmp::Reverse;
@@ -27,6 +29,7 @@ use rebundle_model::api::runs::{
     BlockBounds, BundleDetail, BundleStatus, FunctionRun, ListQuery, LogEntry, Redo, RunLogs,
     RunStatus,
 };
+use rebundle_model::job::Manifest;
 use rebundle_model::plan::Function;
 use rebundle_model::release::RELEASE;
 use rebundle_model::schema::Column;
@@ -40,11 +43,13 @@ use utoipa::ToSchema;
 
 use self::job::JobRecord;
 pub(crate) use self::job::LogRecord;
+use self::page::{PageId, PageRecord};
 pub use self::run::Staging;
 pub(crate) use self::run::{
     Allowed, Cost, Ending, FunctionSpec, Header, Purpose, Spec, Stop, Summary,
 };
-use crate::job::Job;
+use crate::job::{Job, Stage};
+use crate::jobs::Jobs;
 use crate::refresh::Refresh;
 
 pub const LIVE: &str = "live/";
@@ -65,6 +70,7 @@ stored_records![
     Header,
     Spec,
     JobRecord,
+    PageRecord,
     LogRecord,
     HotBundlesRecord,
     Refresh,
@@ -152,13 +158,17 @@ pub fn spec_key(run: &RunId) -> String {
     format!("run/{run}/spec")
 }
 
-fn job_key(run: &RunId, bundle: BundleId) -> String {
+pub(crate) fn page_key(run: &RunId, PageId(page): PageId) -> String {
+    format!("run/{run}/page/{page}")
+}
+
+pub(crate) fn job_key(run: &RunId, bundle: BundleId) -> String {
     format!("run/{run}/job/{bundle}")
 }
 
 /// The records that [`bundle`] needs.
-pub fn bundle_keys(run: &RunId, bundle: BundleId) -> [String; 2] {
-    [spec_key(run), job_key(run, bundle)]
+pub fn bundle_keys(run: &RunId, bundle: BundleId) -> [String; 3] {
+    [spec_key(run), job_key(run, bundle), page_key(run, PageId::of(bundle))]
 }
 
 pub fn logs_prefix(run: &RunId) -> String {
@@ -188,21 +198,37 @@ pub(crate) fn decode_under<T: Stored>(prefix: &str, records: &[Record]) -> Resul
 }
 
 /// One run's spec and jobs, from the records under its prefix.
-pub(crate) fn decode_run(
-    run: &RunId,
-    records: &[Record],
-) -> Result<(Spec, BTreeMap<BundleId, Job>), Corrupt> {
-    let (spec_key, jobs_prefix) = (spec_key(run), format!("{}job/", run_prefix(run)));
-    let (mut spec, mut jobs) = (None, BTreeMap::new());
+pub(crate) fn decode_run(run: &RunId, records: &[Record]) -> Result<(Spec, Jobs), Corrupt> {
+    let key = spec_key(run);
+    let spec = records.iter().find(|it| it.0 == key);
+    let spec = spec.ok_or_else(|| corrupt(&key, "the record is missing"))?;
+    Ok((decode(&key, &spec.1)?, decode_jobs(run, records)?))
+}
+
+fn decode_jobs(run: &RunId, records: &[Record]) -> Result<Jobs, Corrupt> {
+    let [of_jobs, of_pages] = ["job", "page"].map(|it| format!("{}{it}/", run_prefix(run)));
+    let (mut pages, mut jobs) = (Vec::new(), BTreeMap::new());
     for (key, value) in records {
-        if let Some(bundle) = key.strip_prefix(&jobs_prefix) {
-            let bundle = bundle.parse().map_err(|error| corrupt(key, error))?;
-            jobs.insert(BundleId(bundle), decode::<JobRecord>(key, value)?.into());
-        } else if *key == spec_key {
-            spec = Some(decode(key, value)?);
+        let number = |text: &str| text.parse::<u64>().map_err(|error| corrupt(key, error));
+        if let Some(bundle) = key.strip_prefix(&of_jobs) {
+            jobs.insert(BundleId(number(bundle)?), decode::<JobRecord>(key, value)?.into());
+        } else if let Some(page) = key.strip_prefix(&of_pages) {
+            pages.push((PageId(number(page)?), decode(key, value)?));
         }
     }
-    Ok((spec.ok_or_else(|| corrupt(&spec_key, "the record is missing"))?, jobs))
+    Ok(Jobs::load(pages, jobs))
+}
+
+/// What a successor would commit for a bundle, from the records at its [`bundle_keys`].
+pub fn sealed(
+    run: &RunId,
+    bundle: BundleId,
+    records: &[Record],
+) -> Result<Option<Manifest>, Corrupt> {
+    Ok(match decode_jobs(run, records)?.get(&bundle).map(|job| &job.stage) {
+        Some(Stage::Sealed(sealed)) => Some(sealed.manifest.clone()),
+        Some(Stage::Working(_) | Stage::Settled(_)) | None => None,
+    })
 }
 
 /// What a takeover must read besides `live`, the records under [`LIVE`].
@@ -327,11 +353,7 @@ pub fn logs(records: &[Record]) -> Result<RunLogs, Corrupt> {
     Ok(logs)
 }
 
-pub(crate) fn statuses(
-    run: &RunId,
-    spec: &Spec,
-    jobs: &BTreeMap<BundleId, Job>,
-) -> Vec<BundleStatus> {
+pub(crate) fn statuses(run: &RunId, spec: &Spec, jobs: &Jobs) -> Vec<BundleStatus> {
     let untouched = Job::default();
     let status = |bundle| jobs.get(&bundle).unwrap_or(&untouched).status(run, bundle);
     spec.bundles.iter().map(status).collect()
@@ -340,7 +362,7 @@ pub(crate) fn statuses(
 pub(crate) fn detail(
     run: &RunId,
     spec: &Spec,
-    jobs: &BTreeMap<BundleId, Job>,
+    jobs: &Jobs,
     bundle: BundleId,
 ) -> Result<BundleDetail, Problem> {
     if !spec.bundles.contains(bundle) {

@@ -104,7 +104,7 @@ impl Scheduler {
         if let Some(job) = job.filter(|job| job.by_blocks) {
             job.accepted.clear();
             self.revoke_all(&id.run, id.bundle);
-            self.out.write(self.runs[&id.run].save_job(id.bundle));
+            self.save_job(&id.run, id.bundle);
         }
     }
 
@@ -132,7 +132,7 @@ impl Scheduler {
         let is_first = job.failures == 1;
         if job.failures < self.config.max_failures {
             job.last_failure = Some(failure);
-            self.out.write(run.save_job(id.bundle));
+            run.save_job(id.bundle, &mut self.out);
             self.refresh(&id.run, id.bundle);
         } else if id.bundle.as_partial().is_some() {
             return self.fail_stages(&id.run, failure);

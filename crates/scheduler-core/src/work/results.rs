@@ -142,7 +142,7 @@ impl Scheduler {
                 // One bug often changes the same bundles of several tables.
                 self.wait_for_sharers(&id);
             }
-            self.out.write(self.runs[&id.run].save_job(id.bundle));
+            self.save_job(&id.run, id.bundle);
             self.refresh(&id.run, id.bundle);
         }
     }
@@ -180,7 +180,7 @@ impl Scheduler {
         run.held_back.remove(bundle);
         let weight = run.inputs.as_ref().map_or(0, |inputs| inputs.weight(bundle));
         run.record.weight_left = run.record.weight_left.saturating_sub(weight);
-        self.out.write(run.save_job(bundle));
+        run.save_job(bundle, &mut self.out);
         self.note_computed(id, bundle, false);
         self.refresh(id, bundle);
     }

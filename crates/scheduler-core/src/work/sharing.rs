@@ -328,7 +328,8 @@ impl Scheduler {
     /// Must follow every change to a job's leases, results or stage.
     pub(crate) fn refresh(&mut self, id: &RunId, bundle: BundleId) {
         let run = self.runs.get_mut(id).expect("only an unfinished run's jobs change");
-        if let Some(job) = run.job_mut(bundle).working().filter(|it| it.settled_as.is_none())
+        if run.has_work_in(bundle)
+            && let Some(job) = run.job_mut(bundle).working().filter(|it| it.settled_as.is_none())
             && bundle.as_partial().is_none()
         {
             let idle = job.leases.is_empty() && !matches!(job.review, Review::Asked(_));

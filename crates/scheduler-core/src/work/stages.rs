@@ -187,7 +187,7 @@ impl Scheduler {
             self.review_stages(id);
             return self.fail_stages(id, Failure { cause, detail: None });
         }
-        self.out.write(run.save_job(job));
+        run.save_job(job, &mut self.out);
         self.refresh(id, job);
         self.review_stages(id);
     }

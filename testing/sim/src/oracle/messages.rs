@@ -120,13 +120,13 @@ impl Oracle {
             Promise::Rule7,
             "{job} was sealed after its close"
         );
-        let keys = stored::bundle_keys(&job.run, job.bundle);
-        let records =
-            keys.into_iter().filter_map(|key| Some((key.clone(), durable.get(&key)?.clone())));
-        let stored = stored::bundle(&job.run, job.bundle, &Vec::from_iter(records));
+        let records = records_of(durable, &job.run, job.bundle);
+        let sealed = stored::sealed(&job.run, job.bundle, &records).ok().flatten();
+        let stored = stored::bundle(&job.run, job.bundle, &records);
         let stored = stored.ok().and_then(Result::ok).map(|detail| detail.status);
         ensure!(
-            stored.is_some_and(|it| it.job == *job && it.state == BundleState::Unresolved),
+            stored.is_some_and(|it| it.job == *job && it.state == BundleState::Unresolved)
+                && sealed.as_ref() == Some(manifest),
             Promise::Rule3,
             "{job} was sent before its manifest was durable"
         );
@@ -208,9 +208,21 @@ pub(super) fn is_past_work(durable: &Records, run: &RunId, bundle: BundleId) -> 
     stored_job(durable, run, bundle).is_some_and(|it| it.stage.working.is_none())
 }
 
+fn records_of(durable: &Records, run: &RunId, bundle: BundleId) -> Vec<(String, Vec<u8>)> {
+    let keys = stored::bundle_keys(run, bundle).into_iter();
+    keys.filter_map(|key| Some((key.clone(), durable.get(&key)?.clone()))).collect()
+}
+
 fn stored_job(durable: &Records, run: &RunId, bundle: BundleId) -> Option<StoredJob> {
-    let [_, key] = stored::bundle_keys(run, bundle);
-    Some(serde_json::from_slice(durable.get(&key)?).expect("it is a job's record"))
+    let [_, key, page] = stored::bundle_keys(run, bundle);
+    if let Some(record) = durable.get(&key) {
+        return Some(serde_json::from_slice(record).expect("it is a job's record"));
+    }
+    durable.get(&page)?;
+    // A page has only first generations that are past their work.
+    let status = stored::bundle(run, bundle, &records_of(durable, run, bundle)).ok()?.ok()?.status;
+    let paged = StoredJob { generation: 0, stage: Stage { working: None } };
+    (status.state != BundleState::Pending).then_some(paged)
 }
 
 /// As much of the scheduler's record as is checked here.

@@ -383,13 +383,11 @@ impl World {
     }
 
     fn check(&self, Commit { job, manifest }: &Commit) {
-        let [_, key] = stored::bundle_keys(&job.run, job.bundle);
-        let record = self.store.get(&key).map(|record| String::from_utf8_lossy(record));
-        let sealed = serde_json::to_string(manifest).unwrap();
-        assert!(
-            record.is_some_and(|it| it.contains(&sealed)),
-            "{job} was sent before it was durable"
-        );
+        let record = |key: String| self.store.get(&key).map(|value| (key, value.clone()));
+        let keys = stored::bundle_keys(&job.run, job.bundle);
+        let records = Vec::from_iter(keys.into_iter().skip(1).filter_map(record));
+        let sealed = stored::sealed(&job.run, job.bundle, &records).unwrap();
+        assert_eq!(sealed.as_ref(), Some(manifest), "{job} was sent before it was durable");
         let Manifest::Files(files) = manifest else { return };
         let tiled = files.iter().try_fold(0, |row, file| {
             file.key
