@@ -4,7 +4,7 @@
 //! A request with commits is looked at twice. The first look only picks the files worth checking.
 //! The second decides everything afresh, since anything may have happened in between.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use rebundle_model::api::nodes::Faults;
@@ -67,6 +67,7 @@ struct JobsRequest {
     id: RequestId,
     commits: Vec<Commit>,
     asks: Vec<JobId>,
+    seen: BTreeSet<usize>,
     /// Positions in `commits` of those that may swap, each with the files that must be sound.
     admitted: Vec<(usize, ToCheck)>,
     /// Positions of those that the limit on swaps keeps out.
@@ -190,7 +191,12 @@ impl Catalog {
         };
         match fate {
             Fate::Overloaded => {
-                let reply = Reply { id: request.id, body: ReplyBody::Overloaded, lookup_ms: 0 };
+                let reply = Reply {
+                    id: request.id,
+                    body: ReplyBody::Overloaded,
+                    lookup_ms: 0,
+                    queue_ms: 0,
+                };
                 self.actions.push(Action::Reply(peer, reply));
             }
             Fate::After(waits) => {
@@ -208,21 +214,22 @@ impl Catalog {
                 ReplyBody::Control(vec![Err(Problem::invalid(too_many())); calls.len()])
             }
             RequestBody::Control(calls) => return self.control(at, peer, id, &calls),
-            RequestBody::Jobs { commits, asks }
+            RequestBody::Jobs { commits, asks, .. }
                 if commits.len() + asks.len() > MAX_CALLS_PER_REQUEST =>
             {
                 let jobs = commits.into_iter().map(|commit| commit.job).chain(asks);
                 ReplyBody::Jobs(jobs.map(|job| (job, JobAnswer::Rejected(too_many()))).collect())
             }
-            RequestBody::Jobs { commits, asks } => {
+            RequestBody::Jobs { commits, asks, seen } => {
                 let (admitted, deferred, doomed) = Default::default();
                 return self.admit(
                     at,
-                    JobsRequest { peer, id, commits, asks, admitted, deferred, doomed },
+                    JobsRequest { peer, id, commits, asks, seen, admitted, deferred, doomed },
                 );
             }
         };
-        self.actions.push(Action::Reply(peer, Reply { id, body: refusal, lookup_ms: 0 }));
+        self.actions
+            .push(Action::Reply(peer, Reply { id, body: refusal, lookup_ms: 0, queue_ms: 0 }));
     }
 
     fn control(&mut self, at: Moment, peer: Peer, id: RequestId, calls: &[Call]) {
@@ -268,6 +275,10 @@ impl Catalog {
         if looked.is_err() {
             return self.rare(Rare::RecordsUnreadable);
         }
+        for (index, to_check) in &mut request.admitted {
+            let staged = request.commits[*index].manifest.files();
+            to_check.is_seen = request.seen.contains(index) && to_check.files == staged;
+        }
         let (allowed, wait) = self.faults.swaps(at.now.tick, request.admitted.len());
         request.deferred = request.admitted.drain(allowed..).map(|(index, _)| index).collect();
         self.later(at.now.tick + wait, Later::Check(request));
@@ -293,7 +304,7 @@ impl Catalog {
         sightings: Vec<Sighting>,
         lookup_ms: u64,
     ) {
-        let JobsRequest { peer, id, commits, asks, admitted, deferred, doomed } = request;
+        let JobsRequest { peer, id, commits, asks, admitted, deferred, doomed, .. } = request;
         let mut sightings = sightings.into_iter().chain(std::iter::repeat(Sighting::StoreError));
         let mut checked = BTreeMap::new();
         self.suspects.forget_old(at.now.tick);
@@ -478,7 +489,10 @@ impl Catalog {
         decide: impl FnOnce(&mut Txn, &Panics) -> Result<ReplyBody>,
     ) {
         let reply = |txn: &mut Txn, panics: &Panics| {
-            Ok(Action::Reply(peer, Reply { id, body: decide(txn, panics)?, lookup_ms }))
+            Ok(Action::Reply(
+                peer,
+                Reply { id, body: decide(txn, panics)?, lookup_ms, queue_ms: 0 },
+            ))
         };
         if self.transact(at, reply).is_err() {
             self.rare(Rare::RecordsUnreadable);
@@ -516,6 +530,7 @@ impl Catalog {
         for action in actions {
             match action {
                 Action::Reply(peer, reply @ Reply { body: ReplyBody::Jobs(_), .. }) => {
+                    let reply = Reply { queue_ms: millis(self.faults.queue(now)), ..reply };
                     let waits = self.faults.reply();
                     for (wait, copy) in waits.iter().zip(std::iter::repeat_n(reply, waits.len())) {
                         self.later(now + *wait, Later::Send(peer, copy));

@@ -82,7 +82,11 @@ async fn commit(cluster: &mut Cluster, commits: &[Commit]) -> Vec<Duration> {
         while sent.len() < REQUESTS_IN_FLIGHT
             && let Some(commits) = requests.pop_front()
         {
-            cluster.send(RequestBody::Jobs { commits: commits.to_vec(), asks: Vec::new() });
+            cluster.send(RequestBody::Jobs {
+                commits: commits.to_vec(),
+                asks: Vec::new(),
+                seen: [].into(),
+            });
             sent.insert(&commits[0].job, (commits, Instant::now()));
         }
         let ReplyBody::Jobs(answers) = cluster.reply().await else {

@@ -29,7 +29,7 @@ const QUEUE: usize = 64;
 pub type Replies = mpsc::UnboundedSender<Reply>;
 
 enum Message {
-    Request(Peer, Request, Replies),
+    Request(Peer, Request, Replies, Instant),
     Command(Peer, Command, oneshot::Sender<Result<Answer>>),
 }
 
@@ -46,7 +46,10 @@ impl Inbox {
     }
 
     pub async fn request(&self, peer: Peer, request: Request, replies: Replies) -> Result<()> {
-        self.queue.send(Message::Request(peer, request, replies)).await.map_err(stopped)
+        self.queue
+            .send(Message::Request(peer, request, replies, Instant::now()))
+            .await
+            .map_err(stopped)
     }
 
     /// Returns once what the command changed is durable.
@@ -78,6 +81,8 @@ pub struct Driver {
     metrics: Metrics,
     warehouse: Warehouse,
     queue: mpsc::Receiver<Message>,
+    /// How long the latest request was in that.
+    queue_wait: Duration,
     links: HashMap<Peer, Replies>,
     callers: HashMap<Peer, oneshot::Sender<Result<Answer>>>,
     /// What the core has asked to be done beside its loop.
@@ -110,6 +115,7 @@ impl Driver {
             metrics: metrics.clone(),
             warehouse: warehouse.clone(),
             queue,
+            queue_wait: Duration::ZERO,
             links: HashMap::new(),
             callers: HashMap::new(),
             tasks: JoinSet::new(),
@@ -145,7 +151,8 @@ impl Driver {
 
     fn receive(&mut self, message: Message) -> Event {
         match message {
-            Message::Request(peer, request, replies) => {
+            Message::Request(peer, request, replies, queued) => {
+                self.queue_wait = queued.elapsed();
                 self.metrics.requests.inc();
                 self.links.retain(|_, replies| !replies.is_closed());
                 self.links.insert(peer, replies);
@@ -169,7 +176,8 @@ impl Driver {
                 });
             }
             Action::LongRead(read) => drop(self.tasks.spawn(long_read(self.state.clone(), read))),
-            Action::Reply(peer, reply) => {
+            Action::Reply(peer, mut reply) => {
+                reply.queue_ms += rebundle_model::time::millis(self.queue_wait);
                 if let Some(replies) = self.links.get(&peer) {
                     let _ = replies.send(reply);
                 }

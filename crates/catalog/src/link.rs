@@ -18,7 +18,7 @@ use tokio::task::JoinError;
 use crate::{Shared, chains, erasure, listings, reservations, stored};
 
 /// Requests whose records are being read before the core sees them. One may overtake another.
-const READ_AHEAD: usize = 16;
+const READ_AHEAD: usize = 64;
 const REHEARSALS_AT_ONCE: usize = 32;
 
 pub fn routes(shared: Shared) -> Router {
@@ -99,7 +99,7 @@ async fn read_ahead(shared: &Shared, request: Request) -> Result<Request, JoinEr
     }
     let records = shared.recent.clone();
     let read = move || {
-        if let RequestBody::Jobs { commits, asks } = &request.body
+        if let RequestBody::Jobs { commits, asks, .. } = &request.body
             && commits.len() + asks.len() <= MAX_CALLS_PER_REQUEST
         {
             let read = || rebundle_catalog_core::read_ahead(&*records, commits, asks);

@@ -47,7 +47,12 @@ pub struct Request {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RequestBody {
     /// The only kind that injected drops, delays and duplicates apply to.
-    Jobs { commits: Vec<Commit>, asks: Vec<JobId> },
+    Jobs {
+        commits: Vec<Commit>,
+        asks: Vec<JobId>,
+        /// The positions of the commits whose staged files a worker has just looked up and found.
+        seen: BTreeSet<usize>,
+    },
     /// Carried out in order. A call that is answered `Unavailable` has changed nothing, and is to be
     /// sent again. A copy of a request that has no reply yet joins it.
     Control(Vec<Call>),
@@ -204,6 +209,8 @@ pub struct Reply {
     /// How long the store took over the request's files. That wait is no sign of a busy catalog.
     #[serde(default)]
     pub lookup_ms: u64,
+    /// How long a request that came now would wait for its turn at the catalog.
+    pub queue_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -98,6 +98,15 @@ pub enum ToWorker {
     Inspect(TaskId, InspectJob),
     /// There is no answer.
     StopInspecting(TaskId),
+    /// Each is answered in some [`ToScheduler::LookedUp`], unless the connection closes.
+    LookUp(Vec<Staged>),
+}
+
+/// The files of a sealed job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Staged {
+    pub job: JobId,
+    pub files: Vec<DataFile>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +115,8 @@ pub enum ToScheduler {
     Heartbeat(Vec<Progress>),
     Report(Report),
     Inspected(TaskId, Inspected),
+    /// For each job, whether the store has shown all its files with their sizes and ETags.
+    LookedUp(Vec<(JobId, bool)>),
     /// Lease nothing more: this worker is about to stop.
     Draining,
 }

@@ -12,6 +12,8 @@ pub struct Config {
     /// How long a worker may be silent before others get its work.
     pub lease: Duration,
     pub max_active: usize,
+    /// Further runs that may be active, each since it can share the scan of one that is.
+    pub max_riders: usize,
     pub max_queued: usize,
     /// One user's active and queued runs together.
     pub max_per_user: usize,
@@ -28,6 +30,8 @@ pub struct Config {
     pub comparing: Comparing,
     /// Any other user has a weight of 1.
     pub weights: BTreeMap<UserName, NonZeroU16>,
+    /// Once a run has committed this many files, workers look up its others. None leaves all to the catalog.
+    pub workers_look_after: Option<u64>,
     /// In place of the bundles that one step files or seals, so that a test needs no large run.
     pub bundles_per_step: Option<usize>,
     #[cfg(feature = "sabotage")]
@@ -47,6 +51,7 @@ impl Default for Config {
         Self {
             lease: Duration::from_secs(10),
             max_active: 16,
+            max_riders: 0,
             max_queued: 512,
             max_per_user: 400,
             max_failures: 3,
@@ -56,6 +61,7 @@ impl Default for Config {
             share_scans: true,
             weights: BTreeMap::new(),
             comparing: Comparing::default(),
+            workers_look_after: None,
             bundles_per_step: None,
             #[cfg(feature = "sabotage")]
             sabotage: None,

@@ -164,7 +164,7 @@ impl Scheduler {
             Then::Refuse(run, problem) => self.refuse(&run, problem),
             Then::Answer(call, run) => self.answer_with_status(call, &run),
             Then::Acknowledge(worker, attempt, start) => self.acknowledge(worker, attempt, start),
-            Then::Commit(job) => self.catalog.queue.recorded(job),
+            Then::Commit(job) => self.on_sealed(job),
             Then::Lease(job) => self.on_generation_recorded(&job),
             Then::OpenStage(run, stage) => self.open_stage(&run, stage),
             Then::ShowVerdict(job) => self.show_verdict(&job),
@@ -180,6 +180,7 @@ impl Scheduler {
             self.next_sweep = self.now.tick + SWEEP_EVERY;
             self.sweep_workers();
             self.sweep_inspections();
+            self.sweep_looks();
             self.expire_ended_runs();
             self.expire_describes();
             self.expire_panics();

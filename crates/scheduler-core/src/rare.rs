@@ -56,6 +56,9 @@ pub enum Rare {
     DigestedInVain,
     UploadStopped,
 
+    SeenByWorker,
+    MissedByWorker,
+    LookGivenUp,
     SealRecovered,
     Unresolved,
     AskAnsweredOpen,

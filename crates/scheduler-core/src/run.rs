@@ -47,6 +47,10 @@ pub(crate) struct Run {
     pub queue_position: Option<u64>,
     /// It is queued, and works only on slots that no run with a place can use.
     pub borrows_slots: bool,
+    /// While it is active, it takes no place, since it shares the scan of a run that has one.
+    pub rides: bool,
+    /// False only if it has started, and no older run on its table was there then or has started since.
+    pub has_older_runs: bool,
     pub cost_changed: bool,
     pub cost_saved_at: Tick,
 
@@ -66,6 +70,8 @@ pub(crate) struct Run {
     /// Jobs by their stage, which is ahead of what `counts` shows.
     pub sealed: u64,
     pub settled: u64,
+    /// The staged files that it has committed in this term, since one was last missed.
+    pub sound_files: u64,
     pub counts: Counts,
     pub unchanged: u64,
     pub rows: u64,
@@ -98,6 +104,8 @@ impl Run {
             submitter: None,
             queue_position: None,
             borrows_slots: false,
+            rides: false,
+            has_older_runs: true,
             cost_changed: false,
             cost_saved_at: now,
             jobs,
@@ -109,6 +117,7 @@ impl Run {
             open_stage: None,
             sealed: 0,
             settled: 0,
+            sound_files: 0,
             counts: Counts { total, pending: total, ..Counts::default() },
             unchanged: 0,
             rows: 0,

@@ -34,7 +34,7 @@ const BATCH: usize = 1000;
 /// A listener that falls further behind than this is told so, and looks for itself.
 const ENDINGS_KEPT: usize = 1024;
 /// On the link to the catalog. One more is dropped, as if it were lost.
-const MAX_WAITING_REQUESTS: usize = 32;
+const MAX_WAITING_REQUESTS: usize = 96;
 /// How long a call may wait for the catalog and the store.
 const CALL_DEADLINE: Duration = Duration::from_secs(60);
 

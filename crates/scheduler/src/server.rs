@@ -21,6 +21,11 @@ use crate::web::sessions::Sessions;
 use crate::web::sign_outs::KeptSignOuts;
 use crate::{links, metrics, web};
 
+/// Unless `max_active` is set: runs with scans of their own, and further ones that share those.
+const PLACES: u32 = 16;
+const RIDERS: usize = 112;
+/// Of each run. They take the catalog one round of lookups.
+const FILES_SEEN_BY_CATALOG: u64 = 256;
 const CONTRADICTION: &str = "the scheduler stopped on a contradiction in its own state";
 
 #[derive(Debug, clap::Args)]
@@ -102,7 +107,9 @@ async fn recover(settings: &Settings, state: &State) -> anyhow::Result<Scheduler
     let limits = &settings.scheduler;
     let config = Config {
         lease: limits.lease,
-        max_active: limits.max_active as usize,
+        max_active: limits.max_active.unwrap_or(PLACES) as usize,
+        max_riders: if limits.max_active.is_some() { 0 } else { RIDERS },
+        workers_look_after: Some(FILES_SEEN_BY_CATALOG),
         max_queued: limits.max_queued as usize,
         max_per_user: limits.max_runs_per_user as usize,
         resume_window: limits.run_expiry,

@@ -132,7 +132,9 @@ pub struct Scheduler {
     /// How long a silent worker keeps its tasks.
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
-    pub max_active: u32,
+    /// Without it, 16 runs are active, and up to 112 more that can share their scans.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_active: Option<u32>,
     pub max_queued: u32,
     /// Active and queued together.
     pub max_runs_per_user: u32,
@@ -156,7 +158,7 @@ impl Default for Scheduler {
     fn default() -> Self {
         Self {
             lease: Duration::from_secs(10),
-            max_active: 16,
+            max_active: None,
             max_queued: 128,
             max_runs_per_user: 128,
             run_expiry: Duration::from_hours(7 * 24),

@@ -41,7 +41,7 @@ impl Settings {
     fn validate_limits(&self) -> Result<(), Halt> {
         let Self { scheduler, catalog, worker, .. } = self;
         for (key, zero) in [
-            ("scheduler.max_active", scheduler.max_active == 0),
+            ("scheduler.max_active", scheduler.max_active == Some(0)),
             ("scheduler.max_runs_per_user", scheduler.max_runs_per_user == 0),
             ("scheduler.task_timeout", scheduler.task_timeout.is_zero()),
             ("scheduler.sample_time", scheduler.sample_time.is_zero()),

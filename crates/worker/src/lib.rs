@@ -4,6 +4,7 @@
 //! take the worker down. [`state`] makes every decision; the rest carries messages.
 
 mod cache;
+mod looks;
 mod monitoring;
 mod server;
 pub mod state;

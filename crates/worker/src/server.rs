@@ -1,6 +1,7 @@
 //! Connects the state machine to the scheduler's link, the slots' pipes, the clock and the signals.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 use uuid::Uuid;
 
 use crate::cache::Cache;
+use crate::looks::Looks;
 use crate::monitoring::Metrics;
 use crate::state::{Action, Event, Identity, TICK, WorkerState};
 
@@ -85,7 +87,8 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     for slot in 0..worker.slots.len() {
         worker.start_slot(slot)?;
     }
-    tokio::spawn(stay_connected(Dialer::new(&settings, Role::Scheduler)?, settings, post));
+    let looks = Looks::new(rebundle_s3::connect(&settings.store)?);
+    tokio::spawn(stay_connected(Dialer::new(&settings, Role::Scheduler)?, settings, looks, post));
 
     let mut ticks = interval(TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -219,6 +222,7 @@ fn note_failure(message: &ToScheduler, metrics: &Metrics) {
 async fn stay_connected(
     mut dialer: Dialer,
     settings: Settings,
+    looks: Arc<Looks>,
     post: mpsc::Sender<Input>,
 ) -> Result<(), mpsc::error::SendError<Input>> {
     let mut untried = Some(settings);
@@ -233,9 +237,14 @@ async fn stay_connected(
             let trial = tokio::spawn(try_role(state.clone(), settings, post.clone()));
             let _goes_on = timeout(TRIAL_PATIENCE, trial).await;
         }
-        post.send(Input::Connected(tx)).await?;
+        post.send(Input::Connected(tx.clone())).await?;
         while let Some(message) = rx.recv().await {
-            post.send(Input::Event(Event::FromScheduler(message))).await?;
+            match message {
+                ToWorker::LookUp(jobs) => {
+                    drop(tokio::spawn(looks.clone().answer(jobs, tx.clone())))
+                }
+                message => post.send(Input::Event(Event::FromScheduler(message))).await?,
+            }
         }
         tracing::warn!("lost the scheduler; working on while looking for the active one");
         post.send(Input::Event(Event::Disconnected)).await?;

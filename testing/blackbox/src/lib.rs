@@ -142,7 +142,7 @@ fn deploy(options: &Options, retention: Duration, rng: &mut ChaCha8Rng) -> Deplo
         Layout { workers: options.workers.into(), private_state: true, ..Layout::default() },
         |settings| {
             settings.scheduler.lease = lease;
-            settings.scheduler.max_active = MAX_ACTIVE;
+            settings.scheduler.max_active = Some(MAX_ACTIVE);
             settings.scheduler.max_queued = MAX_QUEUED;
             settings.scheduler.run_expiry = RUN_EXPIRY;
             settings.catalog.retention = retention;

@@ -149,6 +149,8 @@ impl Scenario {
             resume_window: seconds(dice.pick(&[0, 3, 600, 600])),
             task_timeout: seconds(dice.pick(&[2, 5])),
             max_backlog: dice.pick(&[1, 50_000, 50_000]),
+            max_riders: if seed % 3 == 2 { 2 } else { 0 },
+            workers_look_after: [None, Some(0), Some(2)][(seed / 3 % 3) as usize],
             ..scheduler::Config::default()
         };
         let retention = seconds(dice.pick(&[0, 0, 4, 600]));

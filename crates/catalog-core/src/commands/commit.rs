@@ -162,7 +162,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                     Manifest::Restore => files != files_of(held.and_then(|it| it.content).as_ref()),
                     Manifest::Files(_) | Manifest::Digested { .. } | Manifest::Yield => false,
                 };
-                Some(ToCheck { files, is_read, comparison })
+                Some(ToCheck { files, is_read, is_seen: false, comparison })
             }
             Ruling::Answer(_) | Ruling::Refuse(_) => None,
         })

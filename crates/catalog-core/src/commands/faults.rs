@@ -73,6 +73,12 @@ impl FaultPlayer {
         Fate::After(copies.into_iter().map(|delay| wait + delay).collect())
     }
 
+    /// How long a request would now wait for its turn.
+    pub fn queue(&self, now: Tick) -> Duration {
+        let next = self.requests.as_ref().map_or(Duration::ZERO, |it| it.next);
+        next.saturating_sub(Duration::from_millis(now.0) + BURST)
+    }
+
     /// One copy of a reply about jobs is sent after each of these waits.
     pub fn reply(&mut self) -> Vec<Duration> {
         if self.happens(self.faults.drop_reply, Rare::ReplyDropped) {

@@ -63,6 +63,8 @@ pub struct ToCheck {
     pub files: Vec<DataFile>,
     /// As in a [`Lookup`].
     pub is_read: bool,
+    /// A worker has looked them up already.
+    pub is_seen: bool,
     pub comparison: Option<Comparison>,
 }
 
@@ -76,7 +78,12 @@ impl ToCheck {
         };
         let compared =
             self.comparison.iter().map(|it| lookup(&it.sides.held.files[0], Some(&it.sides)));
-        self.files.iter().map(|it| lookup(it, None)).chain(compared).collect()
+        self.files
+            .iter()
+            .filter(|_| !self.is_seen)
+            .map(|it| lookup(it, None))
+            .chain(compared)
+            .collect()
     }
 }
 
@@ -110,10 +117,10 @@ impl Suspects {
     pub fn check(
         &mut self,
         now: Tick,
-        ToCheck { files, comparison, .. }: ToCheck,
+        ToCheck { files, comparison, is_seen, .. }: ToCheck,
         sightings: &mut impl Iterator<Item = Sighting>,
     ) -> Checked {
-        let verdict = self.judge(now, &files, sightings);
+        let verdict = if is_seen { Verdict::Sound } else { self.judge(now, &files, sightings) };
         let compared = comparison.as_ref().map(|it| self.compare(now, it, sightings));
         let verdict = compared.filter(|_| verdict == Verdict::Sound).unwrap_or(verdict);
         Checked { files, comparison, verdict }

@@ -35,7 +35,7 @@ pub struct Options {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     lease: Option<Duration>,
-    /// Runs that work at once
+    /// Runs that work at once [default: 16, and 112 more that share their scans]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     max_active: Option<u32>,
     /// Runs that may wait for their turn. More are refused
@@ -122,7 +122,7 @@ impl Options {
     pub fn apply(&self, settings: &mut Settings) {
         let Settings { scheduler, catalog, worker, python, .. } = settings;
         scheduler.lease = self.lease.unwrap_or(scheduler.lease);
-        scheduler.max_active = self.max_active.unwrap_or(scheduler.max_active);
+        scheduler.max_active = self.max_active.or(scheduler.max_active);
         scheduler.max_queued = self.max_queued.unwrap_or(scheduler.max_queued);
         catalog.retention = self.retention.unwrap_or(catalog.retention);
         catalog.testing = true;

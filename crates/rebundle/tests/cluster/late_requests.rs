@@ -19,7 +19,7 @@ use crate::python::client::drive_run;
 fn start() -> Deployment {
     let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
     let cluster = Deployment::start(Shell::default(), layout, |settings| {
-        (settings.scheduler.max_active, settings.scheduler.max_queued) = (1, 0);
+        (settings.scheduler.max_active, settings.scheduler.max_queued) = (Some(1), 0);
         let (access_key, secret_key) = ("reader".into(), "secret".to_owned().into());
         settings.read_only_store = Some(KeyPair { access_key, secret_key, ..KeyPair::default() });
     });

@@ -11,7 +11,7 @@ use crate::http_api::request;
 fn start() -> Deployment {
     let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
     let cluster = Deployment::start(Shell::default(), layout, |settings| {
-        (settings.scheduler.max_active, settings.scheduler.max_queued) = (1, 0);
+        (settings.scheduler.max_active, settings.scheduler.max_queued) = (Some(1), 0);
     });
     cluster.import_numbers("numbers", 0..3);
     cluster.write("f.sql", "select block_number, n from numbers");

@@ -1,5 +1,6 @@
 //! Packs commits and asks into requests.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -23,6 +24,11 @@ const BACKLOG_ALLOWANCE: f64 = 512.0;
 const LIMITED_BACKLOG_ALLOWANCE: f64 = 32.0;
 /// What a run may always have sealed, so that the others' backlog cannot stop it.
 const OWN_BACKLOG: u64 = 8;
+/// While a large run has more to seal, this many of its jobs gather before they widen the traffic. A
+/// request costs the catalog as much for each run in it as for fifty empty bundles.
+const STRETCH: usize = 128;
+/// Requests that small runs may send beyond the window, so that lost replies do not hold them up.
+const LANE: usize = 2;
 /// While asks would take the place of commits, a reply that may only be late gets this much longer.
 const ASKS_WAIT_WHEN_SATURATED: Duration = Duration::from_secs(4);
 
@@ -110,9 +116,17 @@ impl Scheduler {
         if commits + asks == 0 {
             None
         } else if !is_limited && commits.min(quota.commits) + asks >= MAX_CALLS_PER_REQUEST {
-            (queue.awaited().len() < self.catalog.pace.full_batches_at_once()).then_some(now)
+            let window = match self.catalog.pace.full_batches_at_once() {
+                window if at_once && queue.has_small_run() => window + LANE,
+                window if asks > 0 || self.has_long_stretches() => window,
+                _ => 1,
+            };
+            (queue.awaited().len() < window).then_some(now)
         } else if !queue.awaited().is_empty() {
-            (at_once && self.is_last_batch()).then_some(now)
+            let has_lane = !is_limited
+                && queue.has_small_run()
+                && queue.awaited().values().all(|it| !it.has_small_run);
+            (at_once && (has_lane || self.is_last_batch())).then_some(now)
         } else if self.is_stuck_on_resends() {
             Some(self.batch_gathered())
         } else if at_once
@@ -122,6 +136,16 @@ impl Scheduler {
         } else {
             Some(self.batch_gathered())
         }
+    }
+
+    fn has_long_stretches(&self) -> bool {
+        let queue = &self.catalog.queue;
+        let growing = queue.runs_in_line().filter(|id| {
+            self.runs
+                .get(*id)
+                .is_some_and(|it| it.is_working() && it.function().is_some() && it.unsealed() > 0)
+        });
+        queue.waiting_commits() >= STRETCH * growing.count()
     }
 
     /// Whether what waits is all that the active runs have left, behind one request to a catalog
@@ -162,14 +186,20 @@ impl Scheduler {
             self.add_asks(&mut asks, MAX_CALLS_PER_REQUEST / 2);
         }
         let for_commits = self.catalog.quota.commits.min(MAX_CALLS_PER_REQUEST - asks.len());
+        // Under a limit on swaps, runs share it evenly.
+        let takes_turns = self.catalog.quota.is_limited(self.now.tick);
+        let (has_small_run, mut seen) = (self.catalog.queue.has_small_run(), BTreeSet::new());
+        self.catalog.queue.end_turn();
         // A request too large for the link would be sent again for ever.
         while commits.len() < for_commits
             && files < FILES_PER_REQUEST
-            && let Some(job) = self.catalog.queue.pop_commit()
+            && let Some(job) = self.catalog.queue.pop_commit(takes_turns)
         {
             // Failing its run would not end a panic here, since a sealed job must still be sent.
             self.for_run(job.run.clone(), |it| {
+                let is_seen = it.catalog.queue.take_sighting(&job);
                 if let Some((sent, sealed)) = it.sealed_mut(&job) {
+                    seen.extend(is_seen.then_some(commits.len()));
                     *sent.commits += 1;
                     files += sealed.manifest.files().len();
                     commits.push(Commit { manifest: sealed.manifest.clone(), job });
@@ -181,9 +211,10 @@ impl Scheduler {
             return None;
         }
         let committed = commits.iter().map(|commit| commit.job.clone()).collect();
-        let batch = Batch { sent: self.now.tick, commits: committed, asks: asks.clone() };
+        let batch =
+            Batch { sent: self.now.tick, commits: committed, asks: asks.clone(), has_small_run };
         self.catalog.queue.sent(id, batch);
-        Some(RequestBody::Jobs { commits, asks })
+        Some(RequestBody::Jobs { commits, asks, seen })
     }
 
     fn add_asks(&mut self, asks: &mut Vec<JobId>, most: usize) {

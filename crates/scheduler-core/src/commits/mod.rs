@@ -5,6 +5,7 @@
 
 mod batches;
 mod control;
+mod looks;
 mod pace;
 mod queue;
 mod settle;
@@ -18,6 +19,7 @@ use crate::{Action, Rare, Scheduler};
 pub(crate) use batches::Limit;
 use batches::Quota;
 use control::Control;
+use looks::Looks;
 use pace::Pace;
 use queue::CommitQueue;
 
@@ -26,6 +28,7 @@ pub(crate) struct CatalogLink {
     pub pace: Pace,
     pub queue: CommitQueue,
     pub quota: Quota,
+    looks: Looks,
     pub control: Control,
     /// Under a tight pace the two kinds of request take turns, so that neither starves.
     control_went_last: bool,
@@ -38,6 +41,7 @@ impl CatalogLink {
             pace: Pace::default(),
             queue: CommitQueue::default(),
             quota: Quota::new(now),
+            looks: Looks::default(),
             control: Control::default(),
             control_went_last: false,
         }
@@ -47,6 +51,7 @@ impl CatalogLink {
 impl Scheduler {
     pub(crate) fn talk_to_catalog(&mut self) {
         self.seal_restores();
+        self.ask_for_looks();
         let queue = &self.catalog.queue;
         let may_hurry = queue.backlog() > 0 && !self.catalog.quota.is_limited(self.now.tick);
         let mut ending = self.runs.values().filter(|run| run.awaits_only_outcomes()).peekable();
@@ -90,11 +95,13 @@ impl Scheduler {
         }
     }
 
-    pub(crate) fn on_reply(&mut self, Reply { id, body, lookup_ms }: Reply) {
+    pub(crate) fn on_reply(&mut self, Reply { id, body, lookup_ms, queue_ms }: Reply) {
         let (now, lookups) = (self.now.tick, Duration::from_millis(lookup_ms));
         match body {
             ReplyBody::Jobs(answers) => {
+                let in_flight = self.catalog.queue.awaited().len();
                 self.on_job_answers(id, answers);
+                self.catalog.pace.resize(now, id, Duration::from_millis(queue_ms), in_flight);
                 self.catalog.pace.answered(now, id, lookups, self.catalog.quota.is_limited(now));
             }
             ReplyBody::Control(answers) => {
@@ -114,6 +121,7 @@ impl Scheduler {
     pub(crate) fn on_catalog_up(&mut self) {
         self.catalog.connected = true;
         self.catalog.control.closes_others = true;
+        self.catalog.queue.forget_sightings();
     }
 
     pub(crate) fn on_catalog_down(&mut self) {

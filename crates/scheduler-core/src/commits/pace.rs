@@ -41,12 +41,16 @@ const PER_COMMIT: Duration = Duration::from_millis(1);
 const HURRIED_TIMEOUT: Duration = Duration::from_millis(200);
 const LEAST_TIMEOUT: Duration = Duration::from_millis(1200);
 const LONGEST_TIMEOUT: Duration = Duration::from_millis(2500);
-const AT_ONCE: usize = 8;
-const AT_ONCE_UNDER_PRESSURE: usize = 2;
-/// Lookups that take longer than this are probably queueing behind those of other requests.
-const SLOW_LOOKUPS: Duration = Duration::from_millis(1500);
+/// The full requests in flight. At 150 ms each, the most allow 160,000 jobs a second.
+const LEAST_WINDOW: usize = 2;
+const WIDEST_WINDOW: usize = 48;
+/// The window widens while the catalog's queue is shorter than the first, and narrows while it is
+/// longer than the second. Every other request waits in that queue too.
+const QUEUE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(250));
+/// An answer that takes longer than this has probably queued at the store, which that does not show.
+const SLOW_ANSWER: Duration = Duration::from_millis(1600);
 const REMEMBERED_ANSWERS: usize = 7;
-const REMEMBERED_REQUESTS: usize = 64;
+const REMEMBERED_REQUESTS: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Pace {
@@ -64,7 +68,7 @@ pub(crate) struct Pace {
     answered_at: VecDeque<Tick>,
     waits: VecDeque<Duration>,
     quickest: Option<Duration>,
-    /// How many more requests may be in flight than under pressure, going by the latest answers.
+    /// By how much the window is wider than the least.
     extra: usize,
     late_in_a_row: u32,
     timeouts_in_a_row: u32,
@@ -82,7 +86,24 @@ impl Pace {
     }
 
     pub(super) fn full_batches_at_once(&self) -> usize {
-        AT_ONCE_UNDER_PRESSURE + if self.gap.is_some() { 0 } else { self.extra }
+        LEAST_WINDOW + if self.gap.is_some() { 0 } else { self.extra }
+    }
+
+    /// For an answer about jobs, before [`Self::answered`]. A window that is not used does not widen.
+    pub(super) fn resize(&mut self, now: Tick, id: RequestId, queue: Duration, in_flight: usize) {
+        let Some(wait) = self.unanswered.get(&id).map(|(sent, _)| now - *sent) else { return };
+        // A lone late reply may only have been delayed on its way.
+        let is_slow = |limit| wait > limit && self.waits.back().is_some_and(|it| *it > limit);
+        if is_slow(SLOW_ANSWER) {
+            self.extra /= 2;
+        } else if queue > QUEUE.1 || is_slow(SLOW_ANSWER * 3 / 4) {
+            self.extra = self.extra.saturating_sub(1);
+        } else if queue < QUEUE.0
+            && wait < SLOW_ANSWER * 3 / 4
+            && in_flight * 2 >= self.full_batches_at_once()
+        {
+            self.extra = (self.extra + 1).min(WIDEST_WINDOW - LEAST_WINDOW);
+        }
     }
 
     pub fn requests_per_minute(&self) -> Option<f64> {
@@ -136,13 +157,6 @@ impl Pace {
         let is_late = own_wait > quickest + LATE_BY + PER_COMMIT * commits.unwrap_or(0) as u32;
         if commits.is_some() {
             remember(&mut self.waits, wait);
-            if lookups > SLOW_LOOKUPS {
-                self.extra /= 2;
-            } else if lookups < SLOW_LOOKUPS * 3 / 4 && !is_late {
-                self.extra = (self.extra + 1).min(AT_ONCE - AT_ONCE_UNDER_PRESSURE);
-            } else {
-                self.extra = self.extra.saturating_sub(1);
-            }
         }
         if now - self.last_refused > CALM {
             self.ease_gap(EASE_GAP_WHEN_CALM);

@@ -1,6 +1,6 @@
 //! Owns every sealed job until its outcome is known.
 //!
-//! Each is in exactly one place: waiting for its manifest to be durable, waiting to be committed,
+//! Each is in exactly one place: waiting for its manifest to be durable and for any look at its files, waiting to be committed,
 //! waiting to be asked about, or in one awaited request. A job that a late reply has settled
 //! meanwhile is dropped from its line when its turn comes.
 
@@ -17,9 +17,17 @@ pub(crate) struct CommitQueue {
     jobs: BTreeMap<JobId, Option<Tick>>,
     by_unresolved_since: BTreeSet<(Tick, JobId)>,
     recording: BTreeSet<JobId>,
-    /// Runs take turns, so that they share a limit on swaps evenly.
+    /// A worker is looking their files up. Each has what it would be recorded with, once it is.
+    looking: BTreeMap<JobId, Option<Line>>,
+    /// A worker has found their files. That counts for their first commit.
+    seen: BTreeSet<JobId>,
+    /// Those of small runs, which go before all others.
+    lane: VecDeque<JobId>,
+    /// Runs take turns.
     unsent: BTreeMap<RunId, VecDeque<JobId>>,
     last_turn: Option<RunId>,
+    /// That run's turn goes on.
+    is_in_turn: bool,
     /// These have had their turn, and are unresolved, so they go first.
     resends: VecDeque<JobId>,
     asks: VecDeque<JobId>,
@@ -34,6 +42,13 @@ pub(super) struct Batch {
     pub sent: Tick,
     pub commits: Vec<JobId>,
     pub asks: Vec<JobId>,
+    pub has_small_run: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Line {
+    Lane,
+    OfItsRun,
 }
 
 impl CommitQueue {
@@ -44,9 +59,33 @@ impl CommitQueue {
     }
 
     /// Its manifest is durable.
-    pub fn recorded(&mut self, job: JobId) {
+    pub fn recorded(&mut self, job: JobId, line: Line) {
         self.recording.remove(&job);
-        self.commit_last(job);
+        match (self.looking.get_mut(&job), line) {
+            (Some(waiting), _) => *waiting = Some(line),
+            (None, Line::Lane) => self.lane.push_back(job),
+            (None, Line::OfItsRun) => self.commit_last(job),
+        }
+    }
+
+    /// It is not sent before [`Self::looked`] either.
+    pub(super) fn await_look(&mut self, job: JobId) {
+        self.looking.insert(job, None);
+    }
+
+    pub(super) fn looked(&mut self, job: JobId, is_seen: bool) {
+        let Some(line) = self.looking.remove(&job) else { return };
+        self.seen.extend(is_seen.then(|| job.clone()));
+        line.into_iter().for_each(|line| self.recorded(job.clone(), line));
+    }
+
+    pub(super) fn take_sighting(&mut self, job: &JobId) -> bool {
+        self.seen.remove(job)
+    }
+
+    /// They may have waited for long.
+    pub(super) fn forget_sightings(&mut self) {
+        self.seen.clear();
     }
 
     /// For a job that an earlier scheduler sealed, and may have sent.
@@ -102,20 +141,34 @@ impl CommitQueue {
         self.rejected.contains(job)
     }
 
-    pub(super) fn pop_commit(&mut self) -> Option<JobId> {
-        if let Some(job) = self.resends.pop_front() {
+    /// A run's turn lasts while it has jobs in line, unless runs are to take turns `job_by_job`.
+    pub(super) fn pop_commit(&mut self, job_by_job: bool) -> Option<JobId> {
+        if let Some(job) = self.lane.pop_front().or_else(|| self.resends.pop_front()) {
             return Some(job);
         }
-        let after = self.last_turn.as_ref().map_or(Bound::Unbounded, Bound::Excluded);
-        let later = self.unsent.range::<RunId, _>((after, Bound::Unbounded));
+        let from = if self.is_in_turn && !job_by_job { Bound::Included } else { Bound::Excluded };
+        let from = self.last_turn.as_ref().map_or(Bound::Unbounded, from);
+        let later = self.unsent.range::<RunId, _>((from, Bound::Unbounded));
         let run = later.chain(&self.unsent).next()?.0.clone();
         let line = self.unsent.get_mut(&run)?;
         let job = line.pop_front();
         if line.is_empty() {
             self.unsent.remove(&run);
         }
-        self.last_turn = Some(run);
+        (self.last_turn, self.is_in_turn) = (Some(run), true);
         job
+    }
+
+    pub(super) fn end_turn(&mut self) {
+        self.is_in_turn = false;
+    }
+
+    pub(super) fn has_small_run(&self) -> bool {
+        !self.lane.is_empty()
+    }
+
+    pub(super) fn runs_in_line(&self) -> impl Iterator<Item = &RunId> {
+        self.unsent.keys()
     }
 
     pub(super) fn pop_ask(&mut self) -> Option<JobId> {
@@ -152,11 +205,11 @@ impl CommitQueue {
     }
 
     pub fn is_recording(&self) -> bool {
-        !self.recording.is_empty()
+        !self.recording.is_empty() || !self.looking.is_empty()
     }
 
     pub(super) fn commits(&self) -> impl Iterator<Item = &JobId> {
-        self.resends.iter().chain(self.unsent.values().flatten())
+        self.lane.iter().chain(&self.resends).chain(self.unsent.values().flatten())
     }
 
     pub(super) fn waiting_commits(&self) -> usize {
@@ -175,6 +228,6 @@ impl CommitQueue {
     }
 
     fn unsent_count(&self) -> usize {
-        self.unsent.values().map(VecDeque::len).sum()
+        self.lane.len() + self.unsent.values().map(VecDeque::len).sum::<usize>()
     }
 }

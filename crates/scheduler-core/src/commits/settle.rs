@@ -13,6 +13,7 @@ use rebundle_model::time::millis;
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{JobId, RunId};
 
+use super::queue::Line;
 use crate::config::sabotaged;
 use crate::job::{Sealed, Stage, Verdict, Working};
 use crate::outbox::Then;
@@ -36,6 +37,14 @@ impl Scheduler {
             }
             Stage::Sealed(_) | Stage::Working(_) | Stage::Settled(_) => None,
         }
+    }
+
+    /// Its manifest is durable.
+    pub(crate) fn on_sealed(&mut self, job: JobId) {
+        let is_small = self.runs.get(&job.run).is_some_and(|run| run.is_small());
+        // A stream of small runs must not take all of a limit on swaps.
+        let has_lane = is_small && !self.catalog.quota.is_limited(self.now.tick);
+        self.catalog.queue.recorded(job, if has_lane { Line::Lane } else { Line::OfItsRun });
     }
 
     /// Returns whether the job is still unsettled.
@@ -157,11 +166,19 @@ impl Scheduler {
             return self.out.count(Rare::RepeatedOutcome);
         };
         let unchanged = matches!(sealed.manifest, Manifest::Unchanged(_));
+        let files = sealed.manifest.files().len() as u64;
         if is_late {
             self.out.count(Rare::SettledByLateReply);
         }
         let run = self.runs.get_mut(&id.run).expect("it has a sealed job");
         run.sealed -= 1;
+        run.sound_files = match outcome {
+            Outcome::Committed { .. } => run.sound_files + files,
+            Outcome::Failed { .. } | Outcome::Unverified { .. } => 0,
+            Outcome::Superseded { .. } | Outcome::Conflicted { .. } | Outcome::Abandoned => {
+                run.sound_files
+            }
+        };
         self.catalog.quota.settling.add(now, 1.0);
         if let Some(since) = self.catalog.queue.settle(id) {
             let (cost, waited) = (&mut run.header.cost, millis(now - since));

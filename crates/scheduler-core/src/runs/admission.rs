@@ -1,4 +1,4 @@
-//! Which runs may work. At most `max_active` do; the others wait in a queue of bounded length.
+//! Which runs may work. At most `max_active` do, and `max_riders` that share their scans. The others wait in a queue of bounded length.
 //!
 //! The queue takes users in turn, and each user's runs by priority and then by age.
 //!
@@ -12,6 +12,7 @@ use std::mem;
 use std::time::Duration;
 
 use itertools::Itertools;
+use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::{Problem, ProblemKind, RunId, UserName};
 
 use crate::run::Run;
@@ -81,7 +82,15 @@ impl Scheduler {
     pub(crate) fn review_queue(&mut self) {
         while mem::take(&mut self.queue_changed) {
             let (queue, suspects) = self.queue();
-            let room = self.config.max_active.saturating_sub(self.placed_runs().count());
+            let room = self
+                .config
+                .max_active
+                .saturating_sub(self.placed_runs().filter(|it| !it.rides).count());
+            let riders = self.riders(&queue);
+            if !riders.is_empty() {
+                riders.iter().for_each(|id| self.admit(id, true));
+                continue;
+            }
             for (place, id) in (1..).zip(queue.iter().skip(room).chain(&suspects)) {
                 let run = self.runs.get_mut(id).expect("the queue is made of runs");
                 if run.queue_position.replace(place).is_none() {
@@ -89,14 +98,26 @@ impl Scheduler {
                 }
             }
             if room > 0 {
-                queue.iter().take(room).for_each(|id| self.admit(id));
+                // Those behind it may then be able to ride.
+                let at_once = if self.config.max_riders > 0 { 1 } else { room };
+                queue.iter().take(at_once).for_each(|id| self.admit(id, false));
             } else if let Some(small) = queue.iter().find(|id| self.runs[*id].is_small()) {
                 self.make_way_for(small);
             }
         }
     }
 
-    /// The runs that hold one of the `max_active` places.
+    /// Those of the queue that would add no scan, as far as there is room for them.
+    fn riders(&self, queue: &[RunId]) -> Vec<RunId> {
+        let riding = self.placed_runs().filter(|it| it.rides).count();
+        let room = self.config.max_riders.saturating_sub(riding);
+        let can_ride = |id: &&RunId| {
+            self.config.share_scans && self.placed_runs().any(|it| it.could_carry(&self.runs[*id]))
+        };
+        queue.iter().filter(can_ride).take(room).cloned().collect()
+    }
+
+    /// The runs that hold one of the `max_active` places, or ride with one that does.
     pub(crate) fn placed_runs(&self) -> impl Iterator<Item = &Run> + Clone {
         self.active.iter().map(|id| &self.runs[id]).filter(|run| !run.borrows_slots)
     }
@@ -160,9 +181,9 @@ impl Scheduler {
             })
     }
 
-    fn admit(&mut self, id: &RunId) {
+    fn admit(&mut self, id: &RunId, rides: bool) {
         let run = self.runs.get_mut(id).expect("the queue is made of runs");
-        (run.queue_position, run.borrows_slots) = (None, false);
+        (run.queue_position, run.borrows_slots, run.rides) = (None, false, rides);
         if !mem::replace(&mut run.header.started, true) {
             self.out.write(run.header.save());
         }
@@ -174,9 +195,10 @@ impl Scheduler {
     /// Swaps a small run with the newest long one, which keeps its leases and waits at the front of
     /// the queue. Neither limit is passed.
     fn make_way_for(&mut self, small: &RunId) {
-        let is_long = |run: &&Run| run.is_working() && run.counts.pending >= LONG_RUN_BUNDLES;
+        let is_long =
+            |run: &&Run| run.is_working() && !run.rides && run.counts.pending >= LONG_RUN_BUNDLES;
         let allowed = self.config.max_active / PLACES_PER_SMALL_RUN;
-        if self.placed_runs().filter(|run| run.is_small()).count() < allowed
+        if self.placed_runs().filter(|run| run.is_small() && !run.rides).count() < allowed
             && let Some(long) =
                 self.placed_runs().filter(is_long).max_by_key(|run| run.header.submit)
         {
@@ -184,7 +206,7 @@ impl Scheduler {
             self.out.count(Rare::GaveWayToSmallRun);
             self.active.remove(&long);
             self.leave_scan(&long);
-            self.admit(small);
+            self.admit(small, false);
         }
     }
 }
@@ -193,4 +215,19 @@ fn function_bytes(run: &Run) -> usize {
     run.function().map_or(0, |spec| {
         spec.replay.iter().map(|it| &it.function).chain([&spec.function]).map(|it| it.bytes()).sum()
     })
+}
+
+impl Run {
+    /// Whether the other would probably sit in this one's scan. Its listings are not here yet to tell.
+    fn could_carry(&self, other: &Self) -> bool {
+        let shared_source = |run: &Self| {
+            let spec = run.function().filter(|_| run.staging().is_none())?;
+            let shares = spec.splitting != Splitting::Never
+                && (spec.function.language == Language::Sql || spec.has_query);
+            Some(spec.sources.first().filter(|_| shares)?.id)
+        };
+        self.is_working()
+            && shared_source(self).is_some_and(|it| shared_source(other) == Some(it))
+            && self.spec.bundles.intersects(&other.spec.bundles)
+    }
 }

@@ -51,6 +51,7 @@ impl Scheduler {
 
         run.settling = Meter::new(self.now.tick);
 
+        self.note_rivals(id);
         self.yield_overtaken(id);
         self.recover_reviews(id);
         self.recover_held_back(id);
@@ -128,6 +129,16 @@ impl Scheduler {
         }
     }
 
+    /// For a run that starts. It spares each commit of the others a walk over all runs.
+    fn note_rivals(&mut self, id: &RunId) {
+        let own = self.runs[id].header.clone();
+        let has_older_runs = self.runs.values().any(|it| is_older(&it.header, &own));
+        for run in self.runs.values_mut() {
+            run.has_older_runs |= is_older(&own, &run.header);
+        }
+        self.runs.get_mut(id).expect("it was just there").has_older_runs = has_older_runs;
+    }
+
     /// Yields the bundles that newer runs are known to have committed in this run's target.
     fn yield_overtaken(&mut self, id: &RunId) {
         let run = &self.runs[id];
@@ -140,9 +151,10 @@ impl Scheduler {
 
     /// Tells the running older runs that `newer` has committed this bundle.
     pub(crate) fn overtake(&mut self, newer: &RunId, bundle: BundleId) {
-        let newer = &self.runs[newer].header;
-        let older = self.active.iter().filter(|id| is_older(&self.runs[*id].header, newer));
-        for id in older.cloned().collect_vec() {
+        let newer = &self.runs[newer];
+        let older = self.runs.values().take_while(|_| newer.has_older_runs);
+        let older = older.filter(|it| is_older(&it.header, &newer.header)).map(Run::id);
+        for id in older.filter(|id| self.active.contains(*id)).cloned().collect_vec() {
             self.yield_bundle(&id, bundle);
         }
     }

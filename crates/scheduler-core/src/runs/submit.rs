@@ -15,6 +15,7 @@ use rebundle_model::{
     BlockRange, BundleSet, Problem, RunId, TableId, TableName, Tick, UnixMillis, size,
 };
 
+use crate::jobs::Jobs;
 use crate::outbox::Then;
 use crate::refresh::PreparedPass;
 use crate::run::{Phase, Run};
@@ -129,7 +130,7 @@ impl Scheduler {
         self.out.write(stored::put(stored::spec_key(&id), &spec));
         self.out.when_durable(Then::Open(id.clone()));
         self.calls.hold(&id);
-        let mut run = Run::new(header, spec, BTreeMap::new(), self.now.tick);
+        let mut run = Run::new(header, spec, Jobs::default(), self.now.tick);
         run.submitter = Some(call);
         run.held_back.no_rival_has_ended = true;
         self.runs.insert(id, run);

@@ -36,7 +36,7 @@ pub(crate) struct PageRecord(Vec<Stretch>);
 
 /// Its place in the page, its length, and the fields of its [`Brief`] in order.
 #[derive(Serialize, Deserialize, ToSchema)]
-struct Stretch(u8, u8, Kind, u64, u32, u32, u32, bool);
+struct Stretch((u8, u8, Kind, u64, u32, u32, u32, bool));
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -133,7 +133,7 @@ impl PageRecord {
         let record = |(bundles, brief): (Range<u64>, Brief)| {
             let Brief { kind, rows, attempts, commits_sent, asks_sent, was_unresolved } = brief;
             let (at, count) = (bundles.start - page.bundles().start, bundles.end - bundles.start);
-            Stretch(
+            Stretch((
                 at as u8,
                 count as u8,
                 kind,
@@ -142,15 +142,23 @@ impl PageRecord {
                 commits_sent,
                 asks_sent,
                 was_unresolved,
-            )
+            ))
         };
         Self(joined.map(record).collect())
     }
 
     pub fn stretches(&self, page: PageId) -> impl Iterator<Item = (Range<u64>, Brief)> {
         self.0.iter().map(move |stretch| {
-            let &Stretch(at, count, kind, rows, attempts, commits_sent, asks_sent, was_unresolved) =
-                stretch;
+            let &Stretch((
+                at,
+                count,
+                kind,
+                rows,
+                attempts,
+                commits_sent,
+                asks_sent,
+                was_unresolved,
+            )) = stretch;
             let first = page.bundles().start + u64::from(at);
             let brief = Brief { kind, rows, attempts, commits_sent, asks_sent, was_unresolved };
             (first..first + u64::from(count), brief)

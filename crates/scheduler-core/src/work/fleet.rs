@@ -3,6 +3,7 @@
 //! A worker's times are on the scheduler's `awake` clock.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound;
 use std::time::Duration;
 
 use rebundle_model::api::nodes::{NodeStatus, Role};
@@ -221,6 +222,17 @@ impl Worker {
 }
 
 impl Fleet {
+    pub fn is_responsive(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|it| !self.workers[it].silent)
+    }
+
+    /// The link after this one, in a circle, of a worker that answers and is to stay.
+    pub fn next_responsive(&self, after: Option<LinkId>) -> Option<LinkId> {
+        let after = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let mut links = self.links.range((after, Bound::Unbounded)).chain(&self.links);
+        links.find(|it| self.is_responsive(*it.0) && !self.workers[it.1].draining).map(|it| *it.0)
+    }
+
     pub fn expecting(workers: Vec<WorkerId>, lease: Duration) -> Self {
         let expected = workers.into_iter().collect();
         Self { expected, expected_until: Tick(0) + lease / 2, ..Self::default() }

@@ -161,8 +161,9 @@ impl Scheduler {
         run.show(bundle, BundleState::Committing);
         let job = run.job_id(bundle);
         self.catalog.queue.seal(job.clone());
+        self.look_ahead(&job);
         if sabotaged!(self.config, CommitBeforeDurable) {
-            self.catalog.queue.recorded(job);
+            self.on_sealed(job);
         } else {
             // Were the commit to land and the manifest be lost, the next scheduler would seal
             // other files under the same job ID.

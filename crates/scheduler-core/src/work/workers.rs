@@ -43,6 +43,7 @@ impl Scheduler {
                 self.out.count(Rare::WorkerDrained);
                 self.fleet.change(id, |worker| worker.draining = true);
             }
+            ToScheduler::LookedUp(found) => self.on_looked_up(link, found),
             ToScheduler::Inspected(task, inspected) => self.on_inspected(link, task, inspected),
             ToScheduler::Report(Report::Result(result)) => {
                 self.for_run(result.attempt.job.run.clone(), |it| it.on_result(id, result))

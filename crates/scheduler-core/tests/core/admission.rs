@@ -196,3 +196,21 @@ fn large_runs_begin_to_borrow_one_at_a_time() {
     world.pass(1000);
     assert_eq!(["c", "d"].map(|run| world.status(run).counts.running), [2, 0]);
 }
+
+#[test]
+fn runs_that_share_a_scan_take_no_place_from_those_that_cannot() {
+    let config = Config { max_active: 2, max_riders: 3, ..Config::default() };
+    let mut world = World::new(config, 0, 0, vec![1000; 100]);
+    let whole = |run| Ask::new(run).split(Splitting::Never);
+    let asks = [Ask::new("a"), Ask::new("b"), Ask::new("c"), whole("d"), whole("e")];
+    for ask in asks.into_iter().chain(["f", "g"].map(Ask::new)) {
+        world.submit(ask);
+    }
+    let runs = ["a", "b", "c", "d", "e", "f", "g"];
+    for _ in 0..2 {
+        assert_eq!(positions(&world, runs), [None, None, None, None, Some(1), None, Some(2)]);
+        world.take_over(0);
+    }
+    world.add_worker(4);
+    runs.into_iter().for_each(|run| _ = world.finish(run));
+}

@@ -11,8 +11,10 @@ mod homes;
 mod inspections;
 mod large_tables;
 mod leases;
+mod looks;
 mod messages;
 mod pacing;
+mod pages;
 #[cfg(feature = "sabotage")]
 mod panics;
 mod rechecks;

@@ -24,6 +24,7 @@ impl WorkerState {
                 .retain(|result| result.span.start != start || result.attempt != attempt),
             ToWorker::Inspect(task, job) => self.inspect(task, job),
             ToWorker::StopInspecting(task) => self.stop_inspecting(task),
+            ToWorker::LookUp(_) => unreachable!("it needs no state, and is answered beside that"),
             ToWorker::Forget(run) => {
                 self.forgotten.insert(run);
             }

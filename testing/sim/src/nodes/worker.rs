@@ -1,8 +1,9 @@
 //! A worker: the real state machine, its link, and its slots behind pipes that take time.
 
+use rebundle_catalog_core::{Lookup, Sighting};
 use rebundle_model::WorkerId;
 use rebundle_model::slot_link::{FromSlot, ToSlot};
-use rebundle_model::worker_link::{Ending, Failure, Report, ToScheduler};
+use rebundle_model::worker_link::{Ending, Failure, Report, Staged, ToScheduler, ToWorker};
 use rebundle_worker::state::{self, Action, Event, Identity, WorkerState};
 
 use super::slot::{Exit, Slot};
@@ -24,6 +25,7 @@ pub enum Input {
     Work(Life),
     /// Has come through a slot's pipe.
     WorkerState(Event),
+    LookUp(Link, Box<Staged>),
     KillSlot,
     Drain,
 }
@@ -85,6 +87,12 @@ impl Server {
                 env.dial_later(self.pid);
                 self.step(env, Event::Disconnected);
             }
+            nodes::Input::Received(link, Message::ToWorker(ToWorker::LookUp(jobs))) => {
+                for staged in jobs {
+                    let wait = env.dice.spread(1..=300);
+                    env.post(wait, self.pid, Input::LookUp(link, Box::new(staged)));
+                }
+            }
             nodes::Input::Received(link, Message::ToWorker(message)) => {
                 env.process(self.pid).newest_scheduler = env.network.peer(self.pid, link);
                 self.step(env, Event::FromScheduler(message));
@@ -118,6 +126,20 @@ impl Server {
                     env.post(RESTART_MS, self.pid, Input::StartSlot(place));
                 }
                 self.step(env, event);
+            }
+            Input::LookUp(link, staged) => {
+                let Staged { job, files } = *staged;
+                let is_seen = files.into_iter().all(|file| {
+                    let sound = Sighting::Found { bytes: file.bytes, etag: file.etag.clone() };
+                    let lookup = Lookup { file, job: job.clone(), is_read: false, sides: None };
+                    let is_sound = env.head(&lookup) == sound;
+                    if is_sound {
+                        env.oracle.vouched(&lookup.file.key, &job);
+                    }
+                    is_sound
+                });
+                let found = ToScheduler::LookedUp(vec![(job, is_seen)]);
+                env.send(self.pid, link, Message::ToScheduler(found));
             }
             Input::KillSlot => {
                 let place = env.dice.within(0..=self.places.len() as u64 - 1) as usize;

@@ -124,7 +124,8 @@ impl Oracle {
         let users = unfinished.iter().map(|run| &run.user).sorted().dedup_with_count();
         ensure!(
             unfinished.len() <= limits.max_active + limits.max_queued
-                && unfinished.iter().filter(is_working).count() <= limits.max_active
+                && unfinished.iter().filter(is_working).count()
+                    <= limits.max_active + limits.max_riders
                 && users.map(|(runs, _)| runs).all(|runs| runs <= limits.max_per_user),
             Promise::P5,
             "a limit of admission is passed by {unfinished:?}"

@@ -170,9 +170,15 @@ impl Oracle {
         self.sightings.insert(key.into(), self.commits.len());
     }
 
-    /// Whether the file has been found sound since the job's commit was first sent.
+    /// A worker has found it sound, when it was asked to for this sealed job.
+    pub fn vouched(&mut self, key: &str, job: &JobId) {
+        self.vouchers.insert((key.into(), job.clone()));
+    }
+
+    /// Whether the file has been found sound for that job's seal, or since its commit was first sent.
     pub(super) fn was_checked(&self, key: &str, job: &JobId) -> bool {
         self.sightings.get(key).is_some_and(|sent| *sent > self.sent_after[job])
+            || self.vouchers.contains(&(key.into(), job.clone()))
     }
 
     /// Whether a lookup has shown one of them to be bad since the job's commit was first sent. What

@@ -77,7 +77,7 @@ impl Oracle {
     /// `durable` is the scheduler's stored state.
     pub fn requested(&mut self, request: &Request, durable: &Records) -> Verdict {
         match &request.body {
-            RequestBody::Jobs { commits, asks } => {
+            RequestBody::Jobs { commits, asks, .. } => {
                 let calls = commits.len() + asks.len();
                 ensure!(calls <= MAX_CALLS_PER_REQUEST, Promise::Rule4, "{calls} jobs at once");
                 commits.iter().try_for_each(|commit| self.committing(commit, durable))

@@ -159,6 +159,7 @@ pub struct Oracle {
     convictions: BTreeMap<String, usize>,
     /// How many jobs had been sent when a lookup last found each file sound.
     sightings: BTreeMap<String, usize>,
+    vouchers: BTreeSet<(String, JobId)>,
 
     // What users have asked, and been told.
     told: BTreeMap<RunId, Told>,

@@ -80,9 +80,10 @@ impl Trials {
             return trial.verdict.clone().unwrap_or(Verdict::Unchecked);
         }
         let counted = Some(comparison.clone());
-        self.due
-            .0
-            .push((job.clone(), ToCheck { files: vec![], is_read: false, comparison: counted }));
+        self.due.0.push((
+            job.clone(),
+            ToCheck { files: vec![], is_read: false, is_seen: false, comparison: counted },
+        ));
         self.jobs.insert(job.clone(), Trial { asked: now, comparison, verdict: None });
         Verdict::Unchecked
     }

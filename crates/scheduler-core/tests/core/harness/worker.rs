@@ -9,8 +9,8 @@ use rebundle_model::inspection_link::{Encoded, Inspected};
 use rebundle_model::job::DataFile;
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{
-    Ending, Failure, Hello, Holding, Progress, Report, SpanResult, StoreDelay, Task, ToScheduler,
-    ToWorker,
+    Ending, Failure, Hello, Holding, Progress, Report, SpanResult, Staged, StoreDelay, Task,
+    ToScheduler, ToWorker,
 };
 use rebundle_model::{AttemptId, JobId, RunId, Span, WorkerId, layout};
 use rebundle_scheduler_core::LinkId;
@@ -84,6 +84,8 @@ struct Held {
 }
 
 pub struct Worker {
+    /// What it says of a job's staged files, if anything.
+    pub finds: fn(&JobId) -> Option<bool>,
     pub id: WorkerId,
     pub link: Option<LinkId>,
     pub slots: usize,
@@ -108,6 +110,7 @@ pub struct Worker {
 impl Worker {
     pub fn new(id: WorkerId, slots: usize, now: u64) -> Self {
         Self {
+            finds: |_| Some(true),
             id,
             link: None,
             slots,
@@ -160,6 +163,11 @@ impl Worker {
                 self.outbox.push(ToScheduler::Inspected(task, Inspected::Answered(Ok(facts))));
             }
             ToWorker::StopInspecting(_) => {}
+            ToWorker::LookUp(jobs) => {
+                let found = |it: Staged| Some((it.job.clone(), (self.finds)(&it.job)?));
+                let found = jobs.into_iter().filter_map(found).collect();
+                self.outbox.push(ToScheduler::LookedUp(found));
+            }
             ToWorker::Plan(plan) => drop(self.plans.insert(plan.run.clone(), plan)),
             ToWorker::Lease(task) => {
                 let splitting = self.plans[&task.jobs[0].run].splitting.in_task(task.by_blocks);
@@ -303,11 +311,11 @@ impl Worker {
                 etag: "etag".into(),
                 blocks: held.task.bundle.blocks(),
             };
-            let writes =
-                (functions.gives_rows)(&attempt.job) && !held.task.only_digests(&attempt.job);
+            let gives_rows = (functions.gives_rows)(&attempt.job);
+            let writes = gives_rows && !held.task.only_digests(&attempt.job);
             let result = SpanResult {
                 is_spared: false,
-                digest: functions.row_digest.map(|each| digest(rows, each)),
+                digest: functions.row_digest.map(|each| digest(rows * u64::from(gives_rows), each)),
                 attempt: attempt.clone(),
                 span,
                 by_blocks: held.task.by_blocks,
