@@ -37,6 +37,7 @@ def arguments() -> argparse.Namespace:
     add("--cores", type=int, default=4)
     add("--repeats", type=int, default=3)
     add("--seed", type=int, default=1)
+    add("--refresh", action="store_true", help="time a refresh after 2%% more transfers")
     add("--binary", type=Path, default=RELEASE / "rebundle")
     return parser.parse_args()
 
@@ -53,11 +54,40 @@ def by_duckdb(query: str, sources: Path, out: Path, cores: set[int]) -> Seconds:
         return time.monotonic() - began, time.process_time() - cpu
 
 
-def by_cluster(ours: cluster.Cluster, function: Path, wanted: Path) -> Seconds:
-    nodes, out = ours.pids("worker", "scheduler", "catalog"), wanted.with_name("ours")
+def timed(ours: cluster.Cluster, *command: str | Path) -> Seconds:
+    nodes = ours.pids("worker", "scheduler", "catalog")
     began, cpu = time.monotonic(), cpu_seconds(nodes)
-    ours.command("run", function, "--into", function.stem)
-    seconds = time.monotonic() - began, cpu_seconds(nodes) - cpu
+    ours.command(*command)
+    return time.monotonic() - began, cpu_seconds(nodes) - cpu
+
+
+def by_cluster(ours: cluster.Cluster, function: Path, wanted: Path) -> Seconds:
+    seconds = timed(ours, "run", function, "--into", function.stem)
+    compare_and_drop(ours, function, wanted)
+    return seconds
+
+
+def by_refresh(ours: cluster.Cluster, function: Path, wanted: Path) -> tuple[float, ...]:
+    """A first run on all transfers but the last fiftieth, and then a refresh with those."""
+    files = sorted((wanted.parent / "sources/transfers").iterdir(), key=lambda it: int(it.stem))
+    cut = len(files) - max(1, len(files) // 50)
+    with tempfile.TemporaryDirectory(dir=wanted.parent) as name:
+        old, new = Path(name, "old"), Path(name, "new")
+        for folder, own in ((old, files[:cut]), (new, files[cut:])):
+            folder.mkdir()
+            for file in own:
+                (folder / file.name).hardlink_to(file)
+        ours.discard("transfers")
+        ours.command("import", "transfers", old)
+        first = timed(ours, "run", function, "--into", function.stem)
+        ours.command("import", "transfers", new, "--append")
+    seconds = first + timed(ours, "refresh", function.stem)
+    compare_and_drop(ours, function, wanted)
+    return seconds
+
+
+def compare_and_drop(ours: cluster.Cluster, function: Path, wanted: Path) -> None:
+    out = wanted.with_name("ours")
     ours.command("export", function.stem, out)
     ours.discard(function.stem)
     with duckdb.connect(config={"threads": 4}) as duck:
@@ -68,7 +98,6 @@ def by_cluster(ours: cluster.Cluster, function: Path, wanted: Path) -> Seconds:
     if digests[0] != digests[1]:
         raise SystemExit(f"`{function.stem}` has other rows than DuckDB's: {digests}")
     shutil.rmtree(out)
-    return seconds
 
 
 def measure(options: argparse.Namespace, bundles: int, cores: set[int], folder: Path) -> None:
@@ -89,7 +118,8 @@ def measure(options: argparse.Namespace, bundles: int, cores: set[int], folder: 
             function.write_text(QUERIES[name])
             for _ in range(options.repeats):
                 theirs = peer.submit(by_duckdb, QUERIES[name], sources, wanted, cores).result()
-                rounds.append(by_cluster(ours, function, wanted) + theirs)
+                by_us = by_refresh if options.refresh else by_cluster
+                rounds.append(by_us(ours, function, wanted) + theirs)
             medians[name] = [statistics.median(it) for it in zip(*rounds, strict=True)]
             cells = " | ".join(f"{it:.2f}" for it in medians[name])
             print(f"| {name} | {bundles * BUNDLE_ROWS:,} | {cells} |", flush=True)
@@ -102,8 +132,9 @@ def measure(options: argparse.Namespace, bundles: int, cores: set[int], folder: 
 def main() -> None:
     options = arguments()
     cores = cluster.set_aside(options.cores, idlest=True)
-    print("| Query | Rows | rebundle, s | Its CPU, s | DuckDB, s | Its CPU, s |")
-    print("|---|--:|--:|--:|--:|--:|")
+    timings = ["rebundle", *["Its refresh"] * options.refresh, "DuckDB"]
+    print("| Query | Rows |" + "".join(f" {it}, s | Its CPU, s |" for it in timings))
+    print("|---|--:|" + "--:|--:|" * len(timings))
     for bundles in options.bundles:
         with tempfile.TemporaryDirectory() as folder:
             measure(options, bundles, cores, Path(folder))

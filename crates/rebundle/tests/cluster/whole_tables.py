@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import duckdb
+import pyarrow.parquet as pq
 
 TIME = "TIMESTAMPTZ '2024-01-01 00:00:00+00'"
 TABLES = {
@@ -34,18 +35,35 @@ TABLES = {
         i AS venue, 1 / (i + 1) AS price FROM range(3000) t(i)""",
     "shuffled": "FROM quotes ORDER BY hash(venue)",
 }
-# Too many to index: the same prices, after those of a token that nothing moves.
+# Each has many periods in a small slot. Some prices come twice, and some have no minute.
+LONG = f"""FROM prices UNION ALL FROM prices WHERE price < 30 UNION ALL
+    SELECT unhex(md5(k::VARCHAR)), if(hash(m, k) % 99 > 0, {TIME} + to_minutes(m), NULL), m * k
+    FROM range(-2000, 6000) a(m), range(20, 45) b(k)"""
+LARGE = {
+    "long_prices": f"FROM ({LONG}) ORDER BY minute",
+    "unsorted_prices": f"FROM ({LONG}) ORDER BY token",
+    "unbounded_prices": f"FROM ({LONG}) ORDER BY minute",
+    # Too many keys for an opening.
+    "holdings": """SELECT (i * 7 % 150001)::BIGINT AS holder, (i // 100)::UBIGINT AS height,
+        'held ' || i AS label FROM range(400000) t(i)""",
+}
+# The same prices, after those of a token that nothing moves.
 MANY = f"""SELECT ''::BLOB AS token, {TIME} - to_seconds(20000000 - i) AS minute, 0::DOUBLE AS price
     FROM range(10000000) t(i) UNION ALL FROM prices"""
 
 db = duckdb.connect(config={"threads": 2, "autoinstall_known_extensions": False})
 for name, sql in TABLES.items():
     db.execute(f"CREATE TABLE {name} AS {sql}")
+for name, sql in LARGE.items():
+    db.execute(f"CREATE VIEW {name} AS {sql}")
 
 if sys.argv[1] == "make":
     for name in sys.argv[2:]:
         sql = MANY if name == "many_prices" else f"FROM {name}"
         db.execute(f"COPY ({sql}) TO '{name}.parquet' (COMPRESSION zstd, PARQUET_VERSION v2)")
+        if name == "unbounded_prices":
+            file = f"{name}.parquet"
+            pq.write_table(pq.read_table(file), file, write_statistics=False)
 else:
     for at, sql in enumerate(json.loads(Path("queries.json").read_text())):
         made = f"FROM 'out{at}/*.parquet'" if any(Path(f"out{at}").glob("*.parquet")) else None

@@ -15,7 +15,10 @@ fn script(cluster: &Cluster, arguments: &[&str]) {
 }
 
 fn with_tables(bundled: &[&str], lookups: &[&str]) -> Cluster {
-    let cluster = Cluster::start("");
+    with_tables_on(Cluster::start(""), bundled, lookups)
+}
+
+fn with_tables_on(cluster: Cluster, bundled: &[&str], lookups: &[&str]) -> Cluster {
     script(&cluster, &[&["make"], bundled, lookups].concat());
     for (names, options) in [(bundled, "--blocks 0:4000"), (lookups, "--lookup")] {
         for name in names {
@@ -131,7 +134,7 @@ fn the_outputs_block_tells_which_table_with_blocks_is_read_whole() {
     agree_with_duckdb(&cluster, &cases);
 }
 
-fn joins_to_prices(table: &str, splitting: Splitting) {
+fn joins_to_prices(table: &str) {
     let cluster = with_tables(&["moves"], &["tokens", table]);
     let as_of = |op| {
         format!(
@@ -149,17 +152,48 @@ fn joins_to_prices(table: &str, splitting: Splitting) {
         as_of(">="),
         as_of("<"),
     ];
-    agree_with_duckdb(&cluster, &cases.each_ref().map(|it| (splitting, &**it)));
+    agree_with_duckdb(&cluster, &cases.each_ref().map(|it| (Rows, &**it)));
 }
 
 #[test]
 fn prices_join_by_the_minute_or_however_far_back_the_last_one_is() {
-    joins_to_prices("prices", Rows);
+    joins_to_prices("prices");
 }
 
 #[test]
-fn prices_that_are_too_many_to_index_are_read_as_far_as_each_bundle_reaches() {
-    joins_to_prices("many_prices", Never);
+fn ten_million_prices_leave_a_function_row_wise() {
+    joins_to_prices("many_prices");
+}
+
+#[test]
+fn a_side_that_is_read_by_the_period_gives_the_rows_of_one_query() {
+    let lookups = ["tokens", "long_prices", "unsorted_prices", "unbounded_prices", "holdings"];
+    let cluster = Cluster::start("--workers 1 --slots 2 --slot-memory 128MiB");
+    let cluster = with_tables_on(cluster, &["moves"], &lookups);
+    let minute = "date_trunc('minute', m.time)";
+    let by_minute = |table, minute: &str| {
+        format!(", p.price from moves m left join {table} p on p.token = m.token and p.minute = {minute}")
+    };
+    let as_of = |table, op| {
+        format!(", p.minute, p.price from moves m asof join {table} p match_condition (m.time {op} p.minute) on m.token = p.token")
+    };
+    let scattered = format!("{minute} - interval '1 minute' * (m.id * 7919 % 4000)");
+    let mut cases = [">=", ">", "<=", "<"].map(|op| as_of("long_prices", op)).to_vec();
+    for table in ["unsorted_prices", "unbounded_prices"] {
+        cases.extend([by_minute(table, minute), as_of(table, ">=")]);
+    }
+    cases.extend([
+        by_minute("long_prices", minute),
+        by_minute("long_prices", &scattered),
+        by_minute("long_prices", &format!("case when m.id % 3 > 0 then {minute} end and p.price > m.amount * 9")),
+        format!(", p.price from moves m join long_prices p on p.minute = {minute} and p.price < 40"),
+        format!(" from moves m where not exists (select 1 from long_prices p where p.token = m.token and p.minute = {minute})"),
+        ", top from moves m join (select date_trunc('hour', minute) as hour, token, max(price) as top \
+         from long_prices join tokens using (token) where decimals < 9 group by 1, 2) p \
+         on p.hour = date_trunc('hour', m.time) and p.token = m.token".into(),
+        ", h.label from moves m asof join holdings h match_condition (m.block_number::ubigint >= h.height) on m.pool = h.holder".into(),
+    ]);
+    agree_with_duckdb(&cluster, &Vec::from_iter(cases.iter().map(|it| (Rows, &**it))));
 }
 
 #[test]
