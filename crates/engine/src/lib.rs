@@ -4,6 +4,7 @@
 //! [`Function`]s into Parquet files, within the slot's memory, and its results tile its span.
 
 mod batches;
+mod blocking;
 mod budget;
 mod check;
 mod fault;

@@ -1,5 +1,6 @@
 //! The checks of a lookup's next version. It has no blocks, so only its rows can show a mistake.
 
+mod copies;
 mod turnover;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -14,6 +15,7 @@ use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::schema::{Columns, SourceColumn};
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use self::copies::SCRATCH;
 use self::turnover::Turnover;
 use crate::kept_rows::list_files;
 use crate::stores::{footer, read_problem};
@@ -45,7 +47,7 @@ pub(crate) async fn check(
     let (kept, new): (Vec<_>, Vec<_>) = version.files.iter().partition(|it| it.schema.is_none());
     if !flags.allow_duplicates && !new.is_empty() && version.files.len() > 1 {
         let all = version.files.iter().collect_vec();
-        refuse_copies(version.columns, if flags.append { &new } else { &all }).await?;
+        copies::refuse(version.columns, if flags.append { &new } else { &all }).await?;
     }
     let Some(previous) = previous else { return Ok(()) };
     if flags.replace {
@@ -213,31 +215,6 @@ async fn unfound<'a>(
         found.extend(sought.into_values().unique().map(|at| old[at]));
     }
     Ok((found, 2 * lost > all))
-}
-
-async fn refuse_copies(columns: &[SourceColumn], files: &[&File]) -> Result<(), Problem> {
-    let passes = rows(files.iter().copied()).div_ceil(ROWS_PER_PASS);
-    let mut holders = HashMap::new();
-    for (pass, (at, &file)) in (0..passes).cartesian_product(files.iter().enumerate()) {
-        if at == 0 {
-            holders.clear();
-        }
-        let mut holder = at;
-        let is_held = |hash: u128| {
-            if hash as u64 % passes == pass {
-                holder = *holders.entry(hash.to_le_bytes()).or_insert(at as u32) as usize;
-            }
-            holder != at
-        };
-        if let Some(row) = find_row(columns, &[file], is_held).await? {
-            return Err(Problem::invalid(format!(
-                "{} and {} both have the row ({row:.MAX_SHOWN_CHARS$}), so a join would double rows",
-                files[holder].name, file.name
-            ))
-            .hint("leave the copy out, or pass `--allow-duplicates` if twice is meant"));
-        }
-    }
-    Ok(())
 }
 
 async fn refuse_repeats(

@@ -28,7 +28,7 @@ pub(crate) use self::outbox::Outbox;
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(7);
 
 /// Operators and expressions recurse over a plan, and analysts generate deep ones.
-const STACK_BYTES: usize = 64 << 20;
+pub(crate) const STACK_BYTES: usize = 64 << 20;
 
 /// Serves the parent on standard input and output, until it drains the slot or goes away.
 ///
@@ -53,6 +53,7 @@ pub fn serve(
     std::fs::create_dir(&setup.scratch)
         .or_else(|error| if setup.scratch.is_dir() { Ok(()) } else { Err(error) })
         .with_context(|| format!("cannot create {}", setup.scratch.display()))?;
+    rebundle_sources::lookups::SCRATCH.get_or_init(|| setup.scratch.clone());
 
     let outbox = Outbox::new(output);
     let board = Arc::new(Board::new(outbox.clone()));

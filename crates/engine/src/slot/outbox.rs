@@ -47,7 +47,9 @@ impl Outbox {
 
     pub fn progress(&self, progress: Progress) {
         if self.diverted.is_none() {
-            self.send(&FromSlot::Progress { progress, pulse: self.pulse.load(Ordering::Relaxed) });
+            let waited = crate::blocking::waited().as_millis() as u64;
+            let pulse = self.pulse.load(Ordering::Relaxed) + waited;
+            self.send(&FromSlot::Progress { progress, pulse });
         }
     }
 

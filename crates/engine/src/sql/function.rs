@@ -218,7 +218,7 @@ impl SqlFunction {
             }
         };
         if let Some(witness) = &witness {
-            witness.begin().await.map_err(|fault| Problem::unavailable(fault.to_string()))?;
+            witness.begin().map_err(|fault| Problem::unavailable(fault.to_string()))?;
         }
         Ok(Self {
             output,

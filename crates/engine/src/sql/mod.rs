@@ -38,4 +38,4 @@ pub use operators::EvenPool;
 pub use order::Order;
 pub use pushdown::Pushdown;
 pub use stages::{StageFunction, Staged, footprints};
-pub use whole::{Sought, Whole, Witness, fingerprint};
+pub use whole::{Lookups, Sought, Whole, Witness, fingerprint};

@@ -26,7 +26,7 @@ use super::pace::Pace;
 use crate::batches::visible_bytes;
 use crate::function::Batching;
 use crate::row_checks::{KeyProof, RowChecks};
-use crate::{Call, Fault, Function, Input, Printer, Route, StepCache};
+use crate::{Call, Fault, Function, Input, Printer, Route, StepCache, blocking};
 
 /// A run's function, and what this slot has learnt about it.
 pub struct Loaded {
@@ -186,10 +186,11 @@ impl Consumer {
     ) -> Result<Usage, Fault> {
         let (rows, print) = (self.source_rows.clone(), Arc::clone(&self.print));
         let call = Call { inputs, rows, frugal: terms.frugal, print, cache };
-        let (started, waited) = (Instant::now(), self.lease.store_wait());
+        let waits = |it: &Self| it.lease.store_wait() + blocking::waited();
+        let (started, waited) = (Instant::now(), waits(self));
         let outcome = AssertUnwindSafe(self.call(call, terms)).catch_unwind().await;
         let outcome = outcome.unwrap_or_else(|panic| Err(Fault::panicked(&*panic)));
-        let time = started.elapsed().saturating_sub(self.lease.store_wait() - waited);
+        let time = started.elapsed().saturating_sub(waits(self) - waited);
         self.spent += time;
         outcome.map(|output_bytes| Usage { time, output_bytes })
     }
@@ -203,7 +204,7 @@ impl Consumer {
         let mut time_left = terms.time;
         let mut output_bytes = 0;
         loop {
-            let asked = Instant::now();
+            let (asked, waited) = (Instant::now(), blocking::waited());
             let next = match time_left {
                 Some(Duration::ZERO) => return Err(Fault::Slow),
                 Some(left) => {
@@ -213,7 +214,8 @@ impl Consumer {
             };
             self.lease.beat();
             let Some(batch) = next? else { return Ok(output_bytes) };
-            time_left = time_left.map(|left| left.saturating_sub(asked.elapsed()));
+            time_left = time_left
+                .map(|left| (left + blocking::waited() - waited).saturating_sub(asked.elapsed()));
             let bytes = visible_bytes(&batch);
             if terms.batch_bytes.is_some_and(|most| bytes > most) {
                 return Err(Fault::Memory(format!("one batch of output took {bytes} bytes")));

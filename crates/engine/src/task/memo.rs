@@ -79,7 +79,7 @@ impl Memos {
                 rows: rows?,
                 keys_differ,
             };
-            let bytes = rmp_serde::to_vec(&(memos.seal(&memo).await?, &memo)).ok()?;
+            let bytes = rmp_serde::to_vec(&(memos.seal(&memo)?, &memo)).ok()?;
             let path = memos.path(span.start);
             timeout(PATIENCE, memos.store.put(&path, bytes.into())).await.ok()?.ok().map(drop)
         }
@@ -111,15 +111,14 @@ impl Memos {
         let get = async { self.store.get(&self.path(start)).await?.bytes().await };
         let (seal, memo): (u128, Memo) =
             rmp_serde::from_slice(&timeout(PATIENCE, get).await.ok()?.ok()?).ok()?;
-        (memo.span.start == start && !memo.span.is_empty() && self.seal(&memo).await? == seal)
+        (memo.span.start == start && !memo.span.is_empty() && self.seal(&memo)? == seal)
             .then_some(memo)
     }
 
-    async fn seal(&self, memo: &Memo) -> Option<u128> {
+    fn seal(&self, memo: &Memo) -> Option<u128> {
         let (task, Loaded { plan, recipe, .. }) = (&self.lease.task, &*self.run);
         let files = Vec::from_iter(task.inputs_of(plan).into_iter().map(|at| &task.inputs[at]));
-        let (key, found) =
-            (task.digests.as_ref()?.key, self.witness.digest(&memo.sought).await.ok()?);
+        let (key, found) = (task.digests.as_ref()?.key, self.witness.digest(&memo.sought).ok()?);
         Some(fingerprint(&(recipe, task.bundle, files, key, memo, found)))
     }
 

@@ -25,11 +25,18 @@ pub struct Stores {
     pub io: Io,
     access: StoreAccess,
     clients: Mutex<HashMap<String, Arc<dyn ObjectStore>>>,
+    lookups: std::sync::OnceLock<Arc<crate::sql::Lookups>>,
 }
 
 impl Stores {
     pub fn new(access: StoreAccess, io: Io) -> Self {
-        Self { io, access, clients: Mutex::default() }
+        Self { io, access, clients: Mutex::default(), lookups: Default::default() }
+    }
+
+    pub fn lookups(&self) -> Arc<crate::sql::Lookups> {
+        Arc::clone(
+            self.lookups.get_or_init(|| crate::sql::Lookups::new(self.access.clone()).into()),
+        )
     }
 
     pub fn bucket(&self, bucket: &str) -> Result<Arc<dyn ObjectStore>, Problem> {

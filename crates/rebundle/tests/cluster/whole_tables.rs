@@ -5,7 +5,7 @@ mod models;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::DryRun;
 use rebundle_model::api::tables::TableDetail;
-use rebundle_model::plan::Splitting::{self, Blocks, Never, Rows};
+use rebundle_model::plan::Splitting::{self, Blocks, Rows};
 use rebundle_testkit::{Cluster, Signal, numbers, python_script};
 
 fn script(cluster: &Cluster, arguments: &[&str]) {
@@ -172,10 +172,14 @@ fn a_side_that_is_read_by_the_period_gives_the_rows_of_one_query() {
     let cluster = with_tables_on(cluster, &["moves"], &lookups);
     let minute = "date_trunc('minute', m.time)";
     let by_minute = |table, minute: &str| {
-        format!(", p.price from moves m left join {table} p on p.token = m.token and p.minute = {minute}")
+        format!(
+            ", p.price from moves m left join {table} p on p.token = m.token and p.minute = {minute}"
+        )
     };
     let as_of = |table, op| {
-        format!(", p.minute, p.price from moves m asof join {table} p match_condition (m.time {op} p.minute) on m.token = p.token")
+        format!(
+            ", p.minute, p.price from moves m asof join {table} p match_condition (m.time {op} p.minute) on m.token = p.token"
+        )
     };
     let scattered = format!("{minute} - interval '1 minute' * (m.id * 7919 % 4000)");
     let mut cases = [">=", ">", "<=", "<"].map(|op| as_of("long_prices", op)).to_vec();
@@ -188,7 +192,7 @@ fn a_side_that_is_read_by_the_period_gives_the_rows_of_one_query() {
         by_minute("long_prices", &format!("case when m.id % 3 > 0 then {minute} end and p.price > m.amount * 9")),
         format!(", p.price from moves m join long_prices p on p.minute = {minute} and p.price < 40"),
         format!(" from moves m where not exists (select 1 from long_prices p where p.token = m.token and p.minute = {minute})"),
-        ", top from moves m join (select date_trunc('hour', minute) as hour, token, max(price) as top \
+        ", p.high from moves m join (select date_trunc('hour', minute) as hour, token, max(price) as high \
          from long_prices join tokens using (token) where decimals < 9 group by 1, 2) p \
          on p.hour = date_trunc('hour', m.time) and p.token = m.token".into(),
         ", h.label from moves m asof join holdings h match_condition (m.block_number::ubigint >= h.height) on m.pool = h.holder".into(),

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, UInt64Array, new_empty_array, new_null_array};
+use arrow::array::{ArrayRef, UInt64Array, new_empty_array};
 use arrow::compute::{concat, interleave, take_arrays};
 use arrow::datatypes::{Field, Schema};
 use datafusion::error::Result;
@@ -13,7 +13,7 @@ use datafusion::physical_plan::aggregates::order::GroupClustering;
 use itertools::{Itertools, izip};
 use rebundle_columnar::unpinned;
 
-use super::side::Side;
+use super::indexed::Indexed;
 
 pub struct Cache {
     keys: Box<dyn GroupValues>,
@@ -27,13 +27,13 @@ pub struct Cache {
 }
 
 /// Gives each distinct row of such `columns` a number, from zero up.
-pub fn numbering(columns: &[ArrayRef]) -> Result<Box<dyn GroupValues>> {
+fn numbering(columns: &[ArrayRef]) -> Result<Box<dyn GroupValues>> {
     let fields = columns.iter().map(|it| Field::new("", it.data_type().clone(), true));
     new_group_values(Arc::new(Schema::new(fields.collect_vec())), &GroupClustering::None)
 }
 
 impl Cache {
-    pub fn new(side: &Side, keys: &[ArrayRef]) -> Result<Self> {
+    pub fn new(side: &Indexed, keys: &[ArrayRef]) -> Result<Self> {
         let old = side.fields.iter().map(|it| new_empty_array(it.data_type())).collect_vec();
         Ok(Self {
             keys: numbering(keys)?,
@@ -52,7 +52,7 @@ impl Cache {
     }
 
     /// For each row of `keys`, the numbers of the rows that match it.
-    pub fn find(&mut self, side: &Side, keys: &[ArrayRef]) -> Result<Vec<Range<usize>>> {
+    pub fn find(&mut self, side: &Indexed, keys: &[ArrayRef]) -> Result<Vec<Range<usize>>> {
         let (mut numbers, known) = (Vec::new(), self.found.len());
         self.keys.intern(keys, &mut numbers)?;
         if self.keys.len() > known {
@@ -66,7 +66,7 @@ impl Cache {
         Ok(numbers.into_iter().map(|number| self.found[number].clone()).collect())
     }
 
-    fn note(&mut self, side: &Side, keys: &[ArrayRef], numbers: &[usize]) -> Result<()> {
+    fn note(&mut self, side: &Indexed, keys: &[ArrayRef], numbers: &[usize]) -> Result<()> {
         let sought = side.sought.as_ref().map(|it| it.lock());
         let Some(mut sought) = sought.filter(|it| !it.is_full()) else { return Ok(()) };
         self.due.resize(self.found.len(), 0);
@@ -83,7 +83,7 @@ impl Cache {
         side.note(&take_arrays(keys, &UInt64Array::from(examples), None)?, &mut sought)
     }
 
-    fn add(&mut self, side: &Side, keys: &[ArrayRef]) -> Result<()> {
+    fn add(&mut self, side: &Indexed, keys: &[ArrayRef]) -> Result<()> {
         let (found, rows) = side.search(keys)?;
         let held = self.old[0].len() + self.recent[0].len();
         self.found.extend(found.into_iter().map(|it| held + it.start..held + it.end));
@@ -99,18 +99,13 @@ impl Cache {
         Ok(())
     }
 
-    /// The columns of the rows with these numbers, and nulls for none.
-    pub fn gather(&self, rows: impl Iterator<Item = Option<usize>>) -> Result<Vec<ArrayRef>> {
+    /// The columns of the rows with these numbers.
+    pub fn gather(&self, rows: impl Iterator<Item = usize>) -> Result<Vec<ArrayRef>> {
         let in_old = self.old[0].len();
-        let place = |row| match row {
-            Some(row) if row < in_old => (0, row),
-            Some(row) => (1, row - in_old),
-            None => (2, 0),
-        };
-        let places = rows.map(place).collect_vec();
+        let places =
+            rows.map(|it| it.checked_sub(in_old).map_or((0, it), |at| (1, at))).collect_vec();
         let column = |(old, recent): (&ArrayRef, &ArrayRef)| {
-            let null = new_null_array(old.data_type(), 1);
-            Ok(unpinned(&interleave(&[&**old, &**recent, &*null], &places)?))
+            Ok(unpinned(&interleave(&[&**old, &**recent], &places)?))
         };
         self.old.iter().zip(&self.recent).map(column).collect()
     }

@@ -1,39 +1,28 @@
 //! Keys and values in the order of their keys, in a file on the slot's scratch disk.
 //!
 //! Only the first key of each page stays in memory, so five million tokens take a few megabytes.
-//! A small index may also be loaded whole, with a hash table.
 
 use std::io;
 use std::iter::from_fn;
 use std::ops::Range;
 use std::path::Path;
 
-use datafusion::common::HashMap;
-use itertools::Itertools;
 use rebundle_columnar::{Frame, OpenScratch, ScratchFile};
-use xxhash_rust::xxh3::xxh3_64;
 
 /// A search reads one page. Halving it would double the memory for first keys.
 const PAGE_BYTES: usize = 4 << 10;
 /// What an entry costs beside its bytes, once it has been decoded and paired with a row.
-const ENTRY_BYTES: usize = 32;
+pub const ENTRY_BYTES: usize = 32;
 
 pub struct Index {
     file: OpenScratch,
     pages: Vec<Page>,
-    loaded: Option<Loaded>,
     /// No two entries have one key.
     pub is_unique: bool,
     /// The weight of the entries of the key that has most.
     pub heaviest: usize,
     pub file_bytes: u64,
     pub memory: usize,
-}
-
-struct Loaded {
-    entries: Vec<u8>,
-    /// Where each key's first entry is, by the key's hash.
-    starts: HashMap<u64, usize>,
 }
 
 struct Page {
@@ -56,15 +45,7 @@ pub struct Writer {
 impl Writer {
     pub fn new(scratch: &Path, is_distinct: bool) -> io::Result<Self> {
         let (file, pages) = (ScratchFile::new_in(scratch)?.open()?, Vec::new());
-        let index = Index {
-            file,
-            pages,
-            loaded: None,
-            is_unique: true,
-            heaviest: 0,
-            file_bytes: 0,
-            memory: 0,
-        };
+        let index = Index { file, pages, is_unique: true, heaviest: 0, file_bytes: 0, memory: 0 };
         Ok(Self { index, page: Vec::new(), last_key: None, weight_of_last_key: 0, is_distinct })
     }
 
@@ -126,26 +107,6 @@ fn starts(page: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
 }
 
 impl Index {
-    /// If a page cannot be read, or two keys have one hash, searches go on reading pages.
-    pub fn load(&mut self) {
-        let mut entries = Vec::with_capacity(self.file_bytes as usize);
-        for page in &self.pages {
-            let Ok(page) = self.file.read(page.frame) else { return };
-            entries.extend(page);
-        }
-        let firsts = starts(&entries).dedup_by(|a, b| a.1 == b.1);
-        let firsts = firsts.map(|(start, key)| (xxh3_64(key), start)).collect_vec();
-        let (keys, starts) = (firsts.len(), firsts.into_iter().collect::<HashMap<_, _>>());
-        if starts.len() == keys {
-            self.memory += entries.len() + starts.allocation_size();
-            self.loaded = Some(Loaded { entries, starts });
-        }
-    }
-
-    pub fn is_loaded(&self) -> bool {
-        self.loaded.is_some()
-    }
-
     pub fn cursor(&self) -> Cursor<'_> {
         Cursor { index: self, page: None }
     }
@@ -221,12 +182,6 @@ impl Cursor<'_> {
         last: &[u8],
         mut visit: impl FnMut(&[u8], &[u8]),
     ) -> io::Result<()> {
-        if let Some(all) = self.index.loaded.as_ref().filter(|_| first == last) {
-            let start = all.starts.get(&xxh3_64(first)).map_or(all.entries.len(), |it| *it);
-            let own = entries(&all.entries[start..]).take_while(|(key, _)| *key == first);
-            own.for_each(|(key, value)| visit(key, value));
-            return Ok(());
-        }
         let start = self.around(first).unwrap_or_else(|| self.index.pages_with(first).start);
         let later = self.index.pages[start..].iter().take_while(|it| *it.first_key <= *last);
         for page in start..start + later.count() {
@@ -263,10 +218,6 @@ mod tests {
 
     #[test]
     fn searches_agree_with_a_list_across_pages() {
-        [false, true].into_iter().for_each(assert_searches_agree);
-    }
-
-    fn assert_searches_agree(is_loaded: bool) {
         let scratch = tempfile::tempdir().unwrap();
         let copies = |key: u16| if key == 40 { 2000 } else { u32::from(key % 3) };
         let all: Vec<_> = (2..3000_u16)
@@ -274,11 +225,7 @@ mod tests {
             .collect();
         let mut writer = Writer::new(scratch.path(), false).unwrap();
         all.iter().for_each(|(key, value)| writer.add(key, value).unwrap());
-        let mut index = writer.finish().unwrap();
-        if is_loaded {
-            index.load();
-        }
-        assert_eq!(index.is_loaded(), is_loaded);
+        let index = writer.finish().unwrap();
         assert!(!index.is_unique && index.pages.len() > 10);
 
         let mut cursor = index.cursor();

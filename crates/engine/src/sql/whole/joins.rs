@@ -6,7 +6,6 @@ use std::sync::Arc;
 use arrow::datatypes::Field;
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::JoinType::{self, *};
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality, ScalarValue, UnnestOptions};
 use datafusion::error::Result;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
@@ -21,9 +20,9 @@ use rebundle_sql::canonical_keys;
 
 use super::footprints::reads_a_bundle;
 use super::probe::{self, Condition};
+use super::shared::has_subquery;
 use super::side::{Shape, Side};
 use super::{Sides, Unbound, is_side, place};
-use crate::Fault;
 
 /// No name that SQL gives a column.
 const MATCH: &str = "\0match";
@@ -31,16 +30,16 @@ const MATCH: &str = "\0match";
 /// A join whose left input probes its right.
 #[derive(Clone)]
 pub struct LookupJoin {
-    pub probe: LogicalPlan,
-    pub side: LogicalPlan,
+    probe: LogicalPlan,
+    side: LogicalPlan,
     /// Inner, or one that keeps only the left's rows.
     kind: JoinType,
     /// The probe's key, and the side's.
-    pub on: Vec<(Expr, Expr)>,
-    pub nulls_match: bool,
+    on: Vec<(Expr, Expr)>,
+    nulls_match: bool,
     /// The first key is the value of an `IN`, whose answer may be null.
-    pub is_null_aware: bool,
-    pub as_of: Option<(Expr, Operator, Expr)>,
+    is_null_aware: bool,
+    as_of: Option<(Expr, Operator, Expr)>,
     filter: Option<Expr>,
     schema: DFSchemaRef,
 }
@@ -78,12 +77,10 @@ impl LookupJoin {
             join.kind = join.kind.swap();
         }
         let types = join.side.schema().fields().iter().map(|it| it.data_type().clone());
-        let has_subquery =
-            plan.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop))? == TreeNodeRecursion::Stop;
         let suits = matches!(join.kind, Inner | Left | LeftSemi | LeftAnti | LeftMark)
             && is_side(&join.side)
             && reads_a_bundle(&join.probe)
-            && !has_subquery
+            && !has_subquery(plan)
             && RowConverter::supports_fields(&types.map(SortField::new).collect_vec());
         Ok(suits.then_some(join))
     }
@@ -171,7 +168,7 @@ impl LookupJoin {
         let not_null = not_null.chain(self.as_of.iter().map(|it| &it.2));
         let plan = filtered(self.side.clone(), not_null.cloned().map(Expr::is_not_null))?;
         if keys.is_empty() {
-            (own, keys) = (vec![lit(true)], vec![lit(true)]);
+            (own, keys) = (vec![lit(0_u8)], vec![lit(0_u8)]);
         }
         own.extend(self.as_of.iter().map(|it| it.0.clone()));
 
@@ -182,6 +179,7 @@ impl LookupJoin {
         let shape = Shape {
             plan,
             keys,
+            nulls_match: self.nulls_match,
             as_of: self.as_of.clone().map(|(_, op, time)| (op, time)),
             values: match &columns[..] {
                 [] => vec![lit(true)],
@@ -189,18 +187,18 @@ impl LookupJoin {
             },
             is_distinct: self.as_of.is_some() || values.is_none() && self.filter.is_none(),
         };
-        let side = Arc::new(Side::build(&shape, sides).await?.map_err(Unbound::TooLarge)?);
+        let side = Arc::new(Side::build(&shape, sides).await?);
         if let Some(witness) = &sides.witness {
             witness.add_side(&side);
             // The planner may make such a probe once, outside any call.
             if !own.iter().any(Expr::any_column_refs) {
-                witness.fix(&side.digest_of_all().map_err(Fault::scratch)?);
+                witness.fix(&side.digest_of_all()?);
             }
         }
         let condition =
             self.filter.as_ref().map(|it| self.condition(it, ours, &columns, &side, sides));
-        let all = values.is_some() && !side.index.is_unique;
-        Ok((probe::matches(&side, own, condition.transpose()?, all, sides), all))
+        let all = values.is_some() && !side.is_unique();
+        Ok((probe::matches(&side, own, condition.transpose()?, all), all))
     }
 
     fn condition(
@@ -228,18 +226,6 @@ impl LookupJoin {
             input: Arc::clone(input.inner()),
         })
     }
-
-    /// One column of a row's only match.
-    pub async fn value_in(&self, value: Column, sides: &Sides) -> Result<Expr, Unbound> {
-        let field = self.side.schema().qualified_field_from_column(&value)?.1;
-        let field = Field::clone(field).with_nullable(true);
-        Ok(probe::value(self.matches(Some(&[value]), sides).await?.0, 0, field))
-    }
-
-    /// Whether the probe's keys are the same each time that they are computed.
-    pub fn has_steady_keys(&self) -> bool {
-        !self.on.iter().any(|(key, _)| key.is_volatile()) && !super::draws(&self.probe)
-    }
 }
 
 fn is_plain_in(join: &Join) -> bool {
@@ -248,11 +234,11 @@ fn is_plain_in(join: &Join) -> bool {
         && join.on.first().is_some_and(|(value, _)| !value.is_volatile())
 }
 
-pub fn project(plan: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
+fn project(plan: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
     Ok(LogicalPlan::Projection(Projection::try_new(columns, Arc::new(plan))?))
 }
 
-pub fn filtered(plan: LogicalPlan, all: impl IntoIterator<Item = Expr>) -> Result<LogicalPlan> {
+fn filtered(plan: LogicalPlan, all: impl IntoIterator<Item = Expr>) -> Result<LogicalPlan> {
     let Some(condition) = conjunction(all) else { return Ok(plan) };
     Ok(LogicalPlan::Filter(Filter::try_new(condition, Arc::new(plan))?))
 }

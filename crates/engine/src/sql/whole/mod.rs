@@ -1,24 +1,30 @@
 //! Tables that a function reads whole: lookups, and the bundled tables that [`footprints`] picks.
 //!
-//! A join's [`side`] that reads only such tables is computed when the function is loaded, and kept
-//! in an [`index`]. The join becomes a [`probe`] of that, so the plan which is left reads nothing
-//! but its bundle. A side that is too large stays in the plan, and is cut down to each bundle's
-//! [`reach`].
+//! A join becomes a [`probe`] of its [`side`] that reads only such tables, so the plan which is left reads
+//! nothing but its bundle. The side is computed when the function is loaded, and held [`flat`] in memory, or
+//! else [`indexed`] on disk. A long one with a time is read by [`periods`], as probes come to them.
 
 mod arms;
 mod bloom;
 mod cache;
+mod flat;
 mod footprints;
 mod index;
+mod indexed;
 mod joins;
+mod keys;
+mod matches;
+mod part;
 mod per_bundle;
+mod periods;
 mod probe;
 mod reach;
+mod shared;
 mod side;
 mod sought;
-mod spans;
 mod table;
 mod witness;
+mod zones;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
@@ -42,10 +48,9 @@ use rebundle_sql::{Table, any_node, problem};
 use self::footprints::Candidates;
 pub use self::footprints::{reads_a_bundle, with_inputs};
 use self::joins::LookupJoin;
-use self::per_bundle::Bundle;
 pub use self::per_bundle::{PerBundle, settle_shared};
 pub use self::probe::MATCHES;
-use self::reach::Reach;
+pub use self::shared::Lookups;
 pub(super) use self::table::WholeTable;
 pub use self::witness::{Sought, Witness, fingerprint};
 use super::cross_bundle::{REQUIRE_HASH, is_block, prove};
@@ -56,7 +61,7 @@ use crate::task::Stores;
 
 /// What every slot may read to compute one side.
 const MAX_SIDE_ROWS: u64 = 200_000_000;
-/// What every bundle may read again. A side with more is cut down by its time, if it has one.
+/// What every bundle or period may read again.
 const MAX_REREAD_ROWS: u64 = 10_000_000;
 const SMALLER_SIDE: &str = "if matching rows are always in one block, add `a.block_number = \
     b.block_number`. Otherwise write just the rows and columns that the join needs to a table, with \
@@ -68,6 +73,7 @@ pub struct Whole {
     tables: Vec<WholeTable>,
     /// The output's.
     block_column: String,
+    lookups: Arc<Lookups>,
     scratch: PathBuf,
     witness: Option<Arc<Witness>>,
 }
@@ -76,10 +82,9 @@ pub struct Whole {
 #[derive(Clone)]
 struct Sides {
     session: SessionState,
+    lookups: Arc<Lookups>,
     scratch: PathBuf,
     witness: Option<Arc<Witness>>,
-    /// A bundle's rows are computed once for their reach and once for their join, and could differ.
-    steadies_bundles: bool,
 }
 
 enum Unbound {
@@ -107,9 +112,11 @@ impl Whole {
         stores: &Stores,
         scratch: &Path,
     ) -> Result<Self, Problem> {
-        let tables = inputs.iter().map(|it| WholeTable::new(it, stores)).try_collect()?;
+        let lookups = stores.lookups();
+        let tables = inputs.iter().map(|it| WholeTable::new(it, &lookups.stores)).try_collect()?;
         Ok(Self {
             tables,
+            lookups,
             block_column: block_column.to_owned(),
             scratch: scratch.to_owned(),
             witness: None,
@@ -203,7 +210,7 @@ impl Whole {
             ))
             .hint(hint(&tables, "choose the rows by a hash of their key, or draw after the join")));
         }
-        let bound = self.sides(session).bind(plan, None, None).await.and_then(|plan| {
+        let bound = self.sides(session).bind(plan, None).await.and_then(|plan| {
             let rows = rows_read_whole(&plan);
             let excess = format!(
                 "this kind of join or subquery reads {rows} rows again for each bundle, and the limit \
@@ -237,7 +244,7 @@ impl Whole {
             session: session.clone(),
             scratch: self.scratch.clone(),
             witness: self.witness.clone(),
-            steadies_bundles: false,
+            lookups: Arc::clone(&self.lookups),
         }
     }
 }
@@ -282,14 +289,17 @@ impl Sides {
         }
     }
 
-    /// The parent of `plan` uses only the `wanted` columns. With a `bundle`, it binds the joins that
-    /// were left for that.
-    fn bind<'a>(
-        &'a self,
+    /// About so many rows of a side make a period. A slot then has room for several.
+    fn period_rows(&self) -> usize {
+        (self.memory() / 512).min(1 << 20)
+    }
+
+    /// The parent of `plan` uses only the `wanted` columns.
+    fn bind(
+        &self,
         plan: LogicalPlan,
         wanted: Option<HashSet<Column>>,
-        bundle: Option<&'a Bundle<'a>>,
-    ) -> BoxFuture<'a, Result<LogicalPlan, Unbound>> {
+    ) -> BoxFuture<'_, Result<LogicalPlan, Unbound>> {
         // Their inputs read rows that exist only while they run.
         let is_closed =
             matches!(plan, LogicalPlan::RecursiveQuery(_) | LogicalPlan::MaterializedCte(_));
@@ -309,44 +319,15 @@ impl Sides {
             };
             let mut inputs = Vec::new();
             for input in plan.inputs() {
-                inputs.push(self.bind(input.clone(), beneath.clone(), bundle).await?);
+                inputs.push(self.bind(input.clone(), beneath.clone()).await?);
             }
             let plan = with_inputs(plan, inputs)?;
-            match (LookupJoin::of(&plan)?, bundle) {
-                (None, _) => Ok(plan),
-                (Some(join), None) => self.bind_for_all(plan, join, wanted.as_ref()).await,
-                (Some(join), Some(bundle)) => bundle.bind(join, wanted.as_ref(), self).await,
+            match LookupJoin::of(&plan)? {
+                None => Ok(plan),
+                Some(join) => join.bind(wanted.as_ref(), self).await,
             }
         };
         bound.boxed()
-    }
-
-    async fn bind_for_all(
-        &self,
-        plan: LogicalPlan,
-        join: LookupJoin,
-        wanted: Option<&HashSet<Column>>,
-    ) -> Result<LogicalPlan, Unbound> {
-        let (rows, reach) = (rows_read_whole(&join.side), Reach::of(&join));
-        let reach = reach.filter(|(_, side)| rows_read_whole(side) <= MAX_REREAD_ROWS);
-        let has_time = reach.as_ref().is_some_and(|(it, _)| it.is_time);
-        let bound = match if has_time { MAX_REREAD_ROWS } else { MAX_SIDE_ROWS } {
-            most if rows <= most => join.bind(wanted, self).await,
-            most => Err(too_many(rows, most)),
-        };
-        match (bound, reach) {
-            (Err(Unbound::TooLarge(_)), Some((reach, side)))
-                if has_time || rows > MAX_REREAD_ROWS =>
-            {
-                if let Some(witness) = &self.witness {
-                    witness.add_spanned(reach.spanned(&side, &self.session)?);
-                }
-                let place = |it: &LogicalPlan| if is_side(it) { side.clone() } else { it.clone() };
-                let inputs = plan.inputs().into_iter().map(place).collect();
-                Ok(with_inputs(plan, inputs)?)
-            }
-            (bound, _) => bound,
-        }
     }
 
     /// Puts its value in the place of each scalar subquery that reads only whole tables.
@@ -417,10 +398,8 @@ fn is_side(plan: &LogicalPlan) -> bool {
     !reads_a_bundle(plan) && any_node(plan, |node| WholeTable::of(node).is_some())
 }
 
-/// Leaves out the tables that are cut down to a bundle's reach.
 fn rows_read_whole(plan: &LogicalPlan) -> u64 {
-    let tables = WholeTable::all_in(plan).into_iter();
-    tables.filter(|it| it.reach.is_none()).map(|it| it.version.rows).sum()
+    WholeTable::all_in(plan).iter().map(WholeTable::rows).sum()
 }
 
 fn draws(plan: &LogicalPlan) -> bool {

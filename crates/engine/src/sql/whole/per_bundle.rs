@@ -1,23 +1,18 @@
-//! Runs plans that still read tables whole: sides, and functions whose joins each bundle binds anew.
+//! Runs plans that still read tables whole: sides, and functions with a join that no probe can make.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
+use datafusion::common::TableReference;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{Column, TableReference};
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Expr, LogicalPlan, TableScan};
+use datafusion::logical_expr::{LogicalPlan, TableScan};
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_model::plan::Splitting;
 use rebundle_sql::any_node;
-use tokio::sync::Mutex;
 
-use super::joins::LookupJoin;
-use super::reach::Reach;
-use super::spans::Grains;
 use super::table::WholeTable;
-use super::{Sides, Unbound, Whole, Witness};
+use super::{Sides, Whole};
 use crate::sql::leaf::Routes;
 use crate::sql::operators::{Operators, Steady, minds_order};
 use crate::sql::table::SourceTable;
@@ -27,17 +22,6 @@ use crate::{Batches, Call, Fault};
 pub struct PerBundle {
     plan: LogicalPlan,
     sides: Sides,
-    witness: Option<Arc<Witness>>,
-    /// By their joins' places in the plan. The first call makes them.
-    summaries: Mutex<Vec<Option<Expr>>>,
-}
-
-/// One call, while its joins are bound.
-pub(super) struct Bundle<'a> {
-    call: &'a Call,
-    witness: Option<&'a Witness>,
-    /// With how many joins have been bound.
-    summaries: Mutex<(&'a mut Vec<Option<Expr>>, usize)>,
 }
 
 impl PerBundle {
@@ -48,63 +32,17 @@ impl PerBundle {
         whole: &Whole,
         session: &SessionState,
     ) -> datafusion::error::Result<Self> {
-        let mut sides = whole.sides(session);
-        let witness = sides.witness.take();
-        sides.steadies_bundles = any_node(&plan, |node| {
-            let join = LookupJoin::of(node).ok().flatten();
-            join.is_some_and(|it| any_node(&it.probe, minds_order))
-        });
-        for table in WholeTable::all_in(&plan).iter().filter(|it| it.reach.is_none()) {
-            witness.iter().for_each(|it| it.fix(&Vec::from_iter(table.files())));
+        let sides = whole.sides(session);
+        for table in WholeTable::all_in(&plan) {
+            sides.witness.iter().for_each(|it| it.fix(&Vec::from_iter(table.files())));
         }
         sides.compile(plan.clone(), sources).await?;
-        Ok(Self { plan, sides, witness, summaries: Mutex::default() })
+        Ok(Self { plan, sides })
     }
 
     pub fn run(self: Arc<Self>, call: Call) -> Batches {
-        let start = async move {
-            let mut summaries = self.summaries.lock().await;
-            let bundle = Bundle {
-                call: &call,
-                witness: self.witness.as_deref(),
-                summaries: Mutex::new((&mut summaries, 0)),
-            };
-            match self.sides.bind(self.plan.clone(), None, Some(&bundle)).await {
-                Ok(plan) => self.sides.run(plan, &call).await,
-                Err(Unbound::TooLarge(cause)) => {
-                    Err(Fault::failed(format!("one bundle reaches too much of a table: {cause}")))
-                }
-                Err(Unbound::Fault(fault)) => Err(fault),
-            }
-        };
+        let start = async move { self.sides.run(self.plan.clone(), &call).await };
         stream::once(start).try_flatten().boxed()
-    }
-}
-
-impl Bundle<'_> {
-    pub(super) async fn bind(
-        &self,
-        mut join: LookupJoin,
-        wanted: Option<&HashSet<Column>>,
-        sides: &Sides,
-    ) -> Result<LogicalPlan, Unbound> {
-        if let Some((reach, _)) = Reach::of(&join) {
-            let (summaries, bound) = &mut *self.summaries.lock().await;
-            if summaries.len() == *bound {
-                summaries.push(reach.summary(&join, sides).await?);
-            }
-            let grains;
-            (join.side, grains) =
-                reach.side(&join, summaries[*bound].clone(), self.call, sides).await?;
-            if let Some(witness) = self.witness {
-                witness.want(
-                    *bound,
-                    |table| if reach.is_of(table) { grains } else { Some(Grains::ALL) },
-                );
-            }
-            *bound += 1;
-        }
-        join.bind(wanted, sides).await
     }
 }
 
@@ -118,14 +56,13 @@ impl Sides {
         self.run(side, &call).await
     }
 
-    pub(super) async fn run(&self, plan: LogicalPlan, call: &Call) -> Result<Batches, Fault> {
-        let (own, frugal) = (call.inputs.len(), call.frugal || self.needs_steadying(&plan));
+    async fn run(&self, plan: LogicalPlan, call: &Call) -> Result<Batches, Fault> {
+        let (own, frugal) = (call.inputs.len(), call.frugal || needs_steadying(&plan));
         let (operators, routes, scans) = self.compile(plan, own).await?;
         let routed =
             routes.finish().into_iter().map(|route| scans[route.source - own].input(route));
         let inputs = call.inputs.iter().cloned().chain(routed).collect();
-        let rows =
-            call.rows.iter().copied().chain(scans.iter().map(|it| it.version.rows)).collect();
+        let rows = call.rows.iter().copied().chain(scans.iter().map(WholeTable::rows)).collect();
         let call = Call::alone(inputs, rows, frugal);
         Ok(operators.execute(call).await?.err_into().boxed())
     }
@@ -137,7 +74,7 @@ impl Sides {
         own: usize,
     ) -> datafusion::error::Result<(Operators, Routes, Vec<WholeTable>)> {
         let mut session = self.session.clone();
-        if self.needs_steadying(&plan) {
+        if needs_steadying(&plan) {
             session.config_mut().set_extension(Arc::new(Steady));
             plan = plan
                 .transform_up_with_subqueries(|it| {
@@ -167,11 +104,11 @@ impl Sides {
         let operators = Operators::compile(plan, &session, Splitting::Never, &mut routes).await?;
         Ok((operators, routes, scans))
     }
+}
 
-    /// Whether rows that must be the same each time that they are computed could differ.
-    fn needs_steadying(&self, plan: &LogicalPlan) -> bool {
-        any_node(plan, |node| minds_order(node) && (self.steadies_bundles || is_shared(node)))
-    }
+/// Whether rows that must be the same each time that they are computed could differ.
+fn needs_steadying(plan: &LogicalPlan) -> bool {
+    any_node(plan, |node| minds_order(node) && is_shared(node))
 }
 
 /// For a plan that reads no table whole: gives every call the same rows of constants and broadcasts.

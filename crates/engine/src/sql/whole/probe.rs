@@ -3,33 +3,29 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, ListArray, StructArray, UInt64Array};
-use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::buffer::{BooleanBuffer, OffsetBuffer};
 use arrow::compute::take_arrays;
-use arrow::datatypes::{DataType, Field, FieldRef, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, SchemaRef};
 use datafusion::error::Result;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
     Volatility, lit,
 };
 use datafusion::physical_expr::PhysicalExpr;
 use itertools::Itertools;
-use parking_lot::Mutex;
 use rebundle_columnar::is_true;
 
-use super::Sides;
-use super::cache::Cache;
+use super::matches::Matches;
 use super::side::Side;
 use crate::batches::assemble;
 
 /// The function that gives matches. Its first argument is at least the bytes that a row's take.
 pub const MATCHES: &str = "matches";
 /// Matches of this weight are not worth estimating key by key.
-const LIGHT_BYTES: usize = 4 << 10;
+pub const LIGHT_BYTES: usize = 4 << 10;
 
 /// What else a pair of rows must satisfy.
 pub struct Condition {
@@ -42,15 +38,9 @@ pub struct Condition {
 
 /// A struct of the side's values in the first row that matches, or with `all`, a list of such
 /// structs. Either is null if no row does.
-pub fn matches(
-    side: &Arc<Side>,
-    keys: Vec<Expr>,
-    condition: Option<Condition>,
-    all: bool,
-    sides: &Sides,
-) -> Expr {
-    let weight = match side.index.heaviest {
-        light @ ..=LIGHT_BYTES => lit(light as u64),
+pub fn matches(side: &Arc<Side>, keys: Vec<Expr>, condition: Option<Condition>, all: bool) -> Expr {
+    let weight = match side.heaviest() {
+        Some(light @ ..=LIGHT_BYTES) => lit(light as u64),
         _ => {
             let side = Arc::clone(side);
             let weigh = move |keys: &[_]| Ok(Arc::new(UInt64Array::from(side.weights(keys)?)) as _);
@@ -61,14 +51,7 @@ pub fn matches(
     let result = Field::new("", if all { DataType::new_list(row, true) } else { row }, true);
     let others = condition.iter().flat_map(|it| it.columns.clone());
     let arguments = [weight].into_iter().chain(keys.clone()).chain(others).collect();
-    let probe = Probe {
-        side: Arc::clone(side),
-        condition,
-        all,
-        cache: Mutex::default(),
-        memory: MemoryConsumer::new("a lookup's cache").register(sides.pool()),
-        pool: (Arc::clone(sides.pool()), sides.memory()),
-    };
+    let probe = Probe { side: Arc::clone(side), condition, all };
     call(MATCHES, result, arguments, move |arguments| {
         let (keys, others) = arguments[1..].split_at(keys.len());
         probe.find(keys, others)
@@ -84,85 +67,41 @@ struct Probe {
     side: Arc<Side>,
     condition: Option<Condition>,
     all: bool,
-    cache: Mutex<Option<Cache>>,
-    memory: MemoryReservation,
-    /// With its limit.
-    pool: (Arc<dyn MemoryPool>, usize),
 }
 
 impl Probe {
     fn find(&self, keys: &[ArrayRef], others: &[ArrayRef]) -> Result<ArrayRef> {
-        // An error may leave it half filled, and then drops it.
-        let cache = self.cache.lock().take();
-        let mut cache = cache.map_or_else(|| Cache::new(&self.side, keys), Ok)?;
-        let mut found = cache.find(&self.side, keys)?;
-        let result = match &self.condition {
-            None => self.result(&cache, &found, |row| row)?,
-            Some(condition) => {
-                let passed = condition.narrow(&cache, &mut found, others)?;
-                self.result(&cache, &found, |at| passed[at])?
-            }
-        };
-        // The caches of all runs together leave half of the pool to the operators.
-        let (pool, limit) = &self.pool;
-        self.memory.resize(cache.bytes());
-        if cache.bytes() <= limit / 4 && pool.reserved() <= limit / 2 {
-            *self.cache.lock() = Some(cache);
-        } else {
-            self.memory.free();
+        let (mut found, fields) = (self.side.find(keys)?, &self.side.fields);
+        if let Some(condition) = self.condition.as_ref().filter(|_| !found.rows.is_empty()) {
+            found.retain(&condition.test(&found, fields, others)?);
         }
-        Ok(result)
-    }
-
-    /// `row` turns what `found` counts into the cache's rows.
-    fn result(
-        &self,
-        cache: &Cache,
-        found: &[Range<usize>],
-        row: impl Fn(usize) -> usize,
-    ) -> Result<ArrayRef> {
-        let (fields, has_any) = (self.side.fields.clone(), found.iter().map(|it| !it.is_empty()));
-        let nulls = Some(NullBuffer::from_iter(has_any));
+        let nulls = Some(found.nulls());
         if !self.all {
-            let columns = cache.gather(found.iter().map(|it| it.clone().next().map(&row)))?;
-            return Ok(Arc::new(StructArray::try_new(fields, columns, nulls)?));
+            return Ok(Arc::new(StructArray::try_new(
+                fields.clone(),
+                found.firsts(fields)?,
+                nulls,
+            )?));
         }
-        let columns = cache.gather(found.iter().cloned().flatten().map(|it| Some(row(it))))?;
         let item = Field::new_list_field(DataType::Struct(fields.clone()), true);
-        let items = Arc::new(StructArray::try_new(fields, columns, None)?);
-        let offsets = OffsetBuffer::from_lengths(found.iter().map(Range::len));
+        let items = Arc::new(StructArray::try_new(fields.clone(), found.all(fields)?, None)?);
+        let offsets = OffsetBuffer::from_lengths(found.each().map(|it| it.len()));
         Ok(Arc::new(ListArray::try_new(item.into(), offsets, items, nulls)?))
     }
 }
 
 impl Condition {
-    /// Gives the cache's rows in the pairs that pass, and makes `found` count through those.
-    fn narrow(
-        &self,
-        cache: &Cache,
-        found: &mut [Range<usize>],
-        others: &[ArrayRef],
-    ) -> Result<Vec<usize>> {
-        let pairs = (0..).zip(&*found).flat_map(|(own, its)| its.clone().map(move |it| (own, it)));
-        let (own, theirs): (Vec<u64>, Vec<_>) = pairs.unzip();
-        if own.is_empty() {
-            found.fill(0..0);
-            return Ok(Vec::new());
-        }
-        let mut columns = take_arrays(others, &UInt64Array::from(own), None)?;
-        columns.extend(cache.gather(theirs.iter().copied().map(Some))?);
-        let pairs = assemble(&self.input, columns, theirs.len())?;
-        let answers = self.test.evaluate(&pairs)?.into_array(theirs.len())?;
+    /// Which of the pairs that were `found` pass.
+    fn test(&self, found: &Matches, fields: &Fields, others: &[ArrayRef]) -> Result<BooleanBuffer> {
+        let own = (0..).zip(found.each()).flat_map(|(own, its)| its.map(move |_| own));
+        let mut columns = take_arrays(others, &UInt64Array::from_iter_values(own), None)?;
+        columns.extend(found.all(fields)?);
+        let pairs = assemble(&self.input, columns, found.rows.len())?;
+        let answers = self.test.evaluate(&pairs)?.into_array(found.rows.len())?;
         // An untyped NULL is no array of booleans.
-        let answers = answers.as_boolean_opt().map(is_true);
-        let (mut pairs, mut passed) = (theirs.into_iter().enumerate(), Vec::new());
-        for its in found {
-            let (start, own) = (passed.len(), pairs.by_ref().take(its.len()));
-            let passes = |(pair, _): &(_, _)| answers.as_ref().is_some_and(|it| it.value(*pair));
-            passed.extend(own.filter(passes).map(|(_, row)| row));
-            *its = start..passed.len();
-        }
-        Ok(passed)
+        Ok(answers
+            .as_boolean_opt()
+            .map_or_else(|| BooleanBuffer::new_unset(answers.len()), is_true))
     }
 }
 

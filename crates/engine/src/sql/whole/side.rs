@@ -1,37 +1,33 @@
-//! The side of a join that is read whole: computed once, and kept in an [`Index`] by its keys.
+//! The side of a join that is read whole, as one run probes it.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
-use arrow::compute::SortOptions;
 use arrow::datatypes::{Field, Fields};
-use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::error::Result;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Operator, ident};
-use futures::TryStreamExt;
-use itertools::Itertools;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Operator};
+use itertools::{Itertools, chain};
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use super::bloom::Bloom;
-use super::index::{Index, Writer};
-use super::sought::{KeyRange, SoughtKeys};
-use super::{Sides, WholeTable};
+use super::flat::Layout;
+use super::keys::Times;
+use super::matches::Matches;
+use super::part::Part;
+use super::periods::Periods;
+use super::reach::Reach;
+use super::shared::Identity;
+use super::sought::{Charge, SoughtHashes, SoughtIn};
+use super::{MAX_REREAD_ROWS, MAX_SIDE_ROWS, Sides, Unbound, rows_read_whole, too_many};
 use crate::Fault;
-
-/// Each slot writes its own.
-const MAX_INDEX_BYTES: u64 = 2 << 30;
-/// The rows of one key are decoded together.
-const MAX_KEY_BYTES: usize = 32 << 20;
 
 /// What a [`Side`] is made of.
 #[derive(Clone)]
 pub struct Shape {
     pub plan: LogicalPlan,
-    /// At least one. A probe's must equal them, and a null equals a null.
+    /// At least one. A probe's must equal them.
     pub keys: Vec<Expr>,
+    /// Otherwise no row of the plan has a null key.
+    pub nulls_match: bool,
     /// For an as-of join: how a probe's time stands to that of its match, and the latter.
     pub as_of: Option<(Operator, Expr)>,
     /// At least one.
@@ -41,215 +37,187 @@ pub struct Shape {
 }
 
 pub struct Side {
-    pub index: Index,
     /// Of the values. All may be null.
     pub fields: Fields,
-    /// Set if a witness takes them.
-    pub sought: Option<Mutex<SoughtKeys>>,
-    /// How many bytes at the end of the keys that must be equal are a time.
-    time_bytes: usize,
-    codec: Codec,
-    bloom: Bloom,
-    _memory: MemoryReservation,
+    rows: Rows,
+    /// Set if a witness takes them. An index on disk keeps its own.
+    sought: Option<Mutex<SoughtHashes>>,
 }
 
-/// Arrow's row format, whose bytes sort as the values do.
-struct Codec {
-    keys: RowConverter,
-    /// With whether an equal time matches. Times sort so that the match comes before the probe.
-    time: Option<(RowConverter, bool)>,
-    values: RowConverter,
+enum Rows {
+    Whole(Arc<Part>),
+    Periods(Arc<Periods>),
 }
 
-impl Codec {
-    /// Takes the keys, and then any time.
-    fn encode(&self, columns: &[ArrayRef]) -> Result<Keys> {
-        let (keys, time) = columns.split_at(columns.len() - usize::from(self.time.is_some()));
-        let times = self.time.as_ref().map(|(it, _)| it.convert_columns(time)).transpose()?;
-        Ok(Keys { equal: self.keys.convert_columns(keys)?, times })
+impl Shape {
+    /// How many columns a probe has.
+    pub fn probed(&self) -> usize {
+        self.keys.len() + usize::from(self.as_of.is_some())
+    }
+
+    pub fn looks_ahead(&self) -> bool {
+        matches!(self.as_of, Some((Operator::Lt | Operator::LtEq, _)))
+    }
+
+    /// Its keys, any time and its values, which are named `#0` and so on.
+    pub fn rows(&self) -> Result<LogicalPlan> {
+        let columns = chain!(&self.keys, self.as_of.iter().map(|it| &it.1), &self.values);
+        let named =
+            columns.enumerate().map(|(at, it)| it.clone().unalias().alias(format!("#{at}")));
+        LogicalPlanBuilder::from(self.plan.clone()).project(named)?.build()
+    }
+
+    pub fn fields(&self) -> Result<Fields> {
+        let field = |it: &Arc<Field>| Field::new(it.name(), it.data_type().clone(), true);
+        Ok(self.rows()?.schema().fields()[self.probed()..].iter().map(field).collect())
+    }
+
+    pub fn layout(&self) -> Result<Option<Arc<Layout>>> {
+        let types =
+            self.rows()?.schema().fields().iter().map(|it| it.data_type().clone()).collect_vec();
+        Layout::of(self, &types)
     }
 }
 
-struct Keys {
-    equal: Rows,
-    times: Option<Rows>,
-}
+impl Rows {
+    async fn of(shape: &Shape, sides: &Sides) -> Result<Self, Unbound> {
+        let (rows, identity) = (rows_read_whole(&shape.plan), Identity::of(shape)?);
+        let lookups = &sides.lookups;
+        let known = lookups.wholes.get(&identity).map(Self::Whole);
+        if let Some(known) = known.or_else(|| lookups.periods.get(&identity).map(Self::Periods)) {
+            return Ok(known);
+        }
+        let reach =
+            Reach::of(shape, &sides.session)?.filter(|it| it.other_rows() <= MAX_REREAD_ROWS);
+        // Its other tables are read again for each period.
+        let period = sides.period_rows() as u64;
+        let is_long =
+            |it: &Reach| rows > MAX_REREAD_ROWS || rows > 2 * period && it.other_rows() <= period;
+        let reach = match reach {
+            Some(reach) if reach.is_time && is_long(&reach) => reach,
+            reach => {
+                let whole = match rows {
+                    ..=MAX_SIDE_ROWS => Self::whole(shape, identity.clone(), sides).await,
+                    _ => Err(too_many(rows, MAX_SIDE_ROWS)),
+                };
+                match (whole, reach) {
+                    (Err(Unbound::TooLarge(_)), Some(it))
+                        if it.is_time || rows > MAX_REREAD_ROWS =>
+                    {
+                        it
+                    }
+                    (whole, _) => return whole,
+                }
+            }
+        };
+        Ok(Self::Periods(lookups.periods.add(identity, Periods::new(shape, reach, sides).await?)))
+    }
 
-impl Keys {
-    fn write(&self, row: usize, key: &mut Vec<u8>) {
-        self.equal.row(row).data().clone_into(key);
-        key.extend_from_slice(self.times.as_ref().map_or(&[], |it| it.row(row).data()));
+    async fn whole(shape: &Shape, identity: Identity, sides: &Sides) -> Result<Self, Unbound> {
+        // All runs together leave most of the pool to periods and operators.
+        let held: usize = sides.lookups.wholes.all().iter().map(|it| it.memory()).sum();
+        let room = (sides.memory() / 3).saturating_sub(held);
+        Ok(Self::Whole(match Part::build(shape, room, sides).await? {
+            flat @ Part::Flat(_) => sides.lookups.wholes.add(identity, flat),
+            indexed @ Part::Indexed(_) => Arc::new(indexed),
+        }))
     }
 }
 
 impl Side {
-    /// The inner error says which limit it is past.
-    pub async fn build(shape: &Shape, sides: &Sides) -> Result<Result<Self, String>, Fault> {
-        let Shape { plan, keys, as_of, values, is_distinct } = shape.clone();
-        let (op, time) = as_of.unzip();
-        let (equal, sorted) = (keys.len(), keys.len() + usize::from(time.is_some()));
-        let descending = matches!(op, Some(Operator::Lt | Operator::LtEq));
-        // Of several rows with one time, every slot must keep the same.
-        let ordered = sorted + if time.is_some() { values.len() } else { 0 };
-        let columns = keys.into_iter().chain(time).chain(values).enumerate();
-        let order = (0..ordered).map(|at| name(at).sort(at != equal || !descending, at < sorted));
-        let plan = LogicalPlanBuilder::from(plan)
-            .project(columns.map(|(at, it)| it.unalias().alias(format!("#{at}"))))?
-            .sort(order)?
-            .build()?;
+    pub async fn build(shape: &Shape, sides: &Sides) -> Result<Self, Unbound> {
+        let rows = Rows::of(shape, sides).await?;
+        if let (Some(witness), Rows::Periods(periods)) = (&sides.witness, &rows) {
+            periods.other_tables().iter().for_each(|it| witness.fix(&Vec::from_iter(it.files())));
+        }
+        let sought =
+            sides.witness.as_ref().map(|_| SoughtHashes::new(sides.pool(), sides.memory()));
+        Ok(Self { fields: shape.fields()?, rows, sought: sought.map(Mutex::new) })
+    }
 
-        let fields = plan.schema().fields();
-        let converter = |columns: Range<usize>, descending| {
-            let options = SortOptions { descending, nulls_first: true };
-            let types = fields[columns].iter().map(|it| it.data_type().clone());
-            RowConverter::new(types.map(|it| SortField::new_with_options(it, options)).collect())
-        };
-        let or_at = matches!(op, Some(Operator::GtEq | Operator::LtEq));
-        let codec = Codec {
-            keys: converter(0..equal, false)?,
-            time: op
-                .map(|_| converter(equal..sorted, descending).map(|it| (it, or_at)))
-                .transpose()?,
-            values: converter(sorted..fields.len(), false)?,
-        };
-        let rows = WholeTable::all_in(&plan).iter().map(|it| it.version.rows).sum();
-        // Filters take less as the pool fills, so any number of them leave half of it.
-        let room = (sides.memory() / 2).saturating_sub(sides.pool().reserved()) / 4;
-        let memory = MemoryConsumer::new("an index").register(sides.pool());
-        memory.grow(Bloom::bytes_for(rows, room));
-        let write = async |frugal| {
-            let writer = Writer::new(&sides.scratch, is_distinct);
-            let (mut writer, mut bloom) =
-                (writer.map_err(Fault::scratch)?, Bloom::new(memory.size()));
-            let (mut batches, mut key) = (sides.run_alone(plan.clone(), frugal).await?, Vec::new());
-            while let Some(batch) = batches.try_next().await? {
-                let (keys, values) = batch.columns().split_at(sorted);
-                let keys = codec.encode(keys)?;
-                for (row, value) in codec.values.convert_columns(values)?.iter().enumerate() {
-                    keys.write(row, &mut key);
-                    bloom.add(keys.equal.row(row).data());
-                    writer.add(&key, value.data()).map_err(Fault::scratch)?;
+    /// Whether it is known that no probe has two matches.
+    pub fn is_unique(&self) -> bool {
+        match &self.rows {
+            Rows::Whole(it) => it.is_unique(),
+            Rows::Periods(it) => it.is_unique(),
+        }
+    }
+
+    /// The most that one probe's matches weigh, if that is known.
+    pub fn heaviest(&self) -> Option<usize> {
+        match &self.rows {
+            Rows::Whole(it) => Some(it.heaviest()),
+            Rows::Periods(_) => None,
+        }
+    }
+
+    /// For each probe, at least the bytes that its matches take.
+    pub fn weights(&self, probed: &[ArrayRef]) -> Result<Vec<u64>> {
+        match &self.rows {
+            Rows::Whole(it) => it.weights(probed),
+            Rows::Periods(it) => it.weights(probed),
+        }
+    }
+
+    pub fn find(&self, probed: &[ArrayRef]) -> Result<Matches> {
+        let mut sought = self.sought.as_ref().map(Mutex::lock);
+        match &self.rows {
+            Rows::Whole(part) => match &**part {
+                Part::Flat(it) => it.flat.find(probed, sought.as_deref_mut()),
+                Part::Indexed(it) => it.find(probed),
+            },
+            Rows::Periods(periods) => {
+                if let Some(sought) = &mut sought {
+                    sought.add(&[], Times::of(&periods.times_of(probed)?));
                 }
-                if let Some(excess) = excess(&writer.index, sides.memory() / 3) {
-                    return Ok(Err(excess));
+                periods.find(probed)
+            }
+        }
+    }
+
+    /// By the probes since the last time. None if that was too much to keep.
+    pub fn take_sought(&self) -> Option<(SoughtIn, Charge)> {
+        if let Rows::Whole(part) = &self.rows
+            && let Part::Indexed(it) = &**part
+        {
+            let (keys, charge) = it.sought.as_ref()?.lock().take()?;
+            return Some((SoughtIn::Index(keys), charge));
+        }
+        let (hashes, times, charge) = self.sought.as_ref()?.lock().take()?;
+        let sought = match self.rows {
+            Rows::Whole(_) => SoughtIn::Flat(hashes, times),
+            Rows::Periods(_) => SoughtIn::Periods(times),
+        };
+        Some((sought, charge))
+    }
+
+    /// Of all that such probes could find. None if they were of a side that was held in another way.
+    pub fn digest(&self, sought: &SoughtIn) -> Result<Option<u128>, Fault> {
+        Ok(match (&self.rows, sought) {
+            (Rows::Periods(it), SoughtIn::Periods(times)) => {
+                Some(times.map_or(0, |own| it.digest(own)))
+            }
+            (Rows::Periods(_), _) => None,
+            (Rows::Whole(part), _) => match (&**part, sought) {
+                (Part::Flat(it), SoughtIn::Flat(hashes, times)) => {
+                    let hashes = hashes.as_chunks().0.iter().map(|it| u32::from_le_bytes(*it));
+                    Some(it.flat.digest(hashes, *times))
                 }
-            }
-            bloom.shrink();
-            Ok(Ok((writer.finish().map_err(Fault::scratch)?, bloom)))
-        };
-        let written = match write(false).await {
-            Err(Fault::Memory(_)) => write(true).await,
-            outcome => outcome,
-        };
-        Ok(written?.map(|(mut index, bloom)| {
-            // All runs together leave most of the pool to their caches and operators.
-            let of_others = sides.pool().reserved().saturating_sub(memory.size());
-            let room = (sides.memory() / 4).saturating_sub(of_others) / 4;
-            if op.is_none() && index.file_bytes <= room as u64 {
-                index.load();
-            }
-            memory.resize(index.memory + bloom.bytes());
-            let field = |it: &Arc<Field>| Field::new(it.name(), it.data_type().clone(), true);
-            let time =
-                Some(fields[equal - 1].data_type()).filter(|it| it.is_temporal() && op.is_none());
-            let time_bytes = time.and_then(|it| it.primitive_width()).map_or(0, |it| it + 1);
-            let sought = sides
-                .witness
-                .as_ref()
-                .map(|_| Mutex::new(SoughtKeys::new(sides.pool(), sides.memory())));
-            let fields = fields[sorted..].iter().map(field).collect();
-            Self { index, fields, sought, time_bytes, codec, bloom, _memory: memory }
-        }))
-    }
-
-    /// The columns of the matching rows, and for each row of `keys`, which of those are its own.
-    pub fn search(&self, keys: &[ArrayRef]) -> Result<(Vec<Range<usize>>, Vec<ArrayRef>)> {
-        let (count, keys) = (keys[0].len(), self.codec.encode(keys)?);
-        let (parser, mut rows) = (self.codec.values.parser(), self.codec.values.empty_rows(0, 0));
-        let (mut cursor, mut key, mut found) = (self.index.cursor(), Vec::new(), vec![0..0; count]);
-        let likely = keys.equal.iter().zip(0..).filter(|(key, _)| self.bloom.may_have(key.data()));
-        let mut likely = likely.collect_vec();
-        if !self.index.is_loaded() {
-            likely.sort_unstable();
-        }
-        for (_, row) in likely {
-            keys.write(row, &mut key);
-            let start = rows.num_rows();
-            match self.codec.time {
-                None => cursor.equal(&key, |value| rows.push(parser.parse(value)))?,
-                Some((_, or_at)) => {
-                    if let Some((its, value)) = cursor.before(&key, or_at)?
-                        && its.starts_with(keys.equal.row(row).data())
-                    {
-                        rows.push(parser.parse(value));
-                    }
+                (Part::Indexed(it), SoughtIn::Index(keys)) => {
+                    Some(it.digest(keys).map_err(Fault::scratch)?)
                 }
-            }
-            found[row] = start..rows.num_rows();
-        }
-        Ok((found, self.codec.values.convert_rows(&rows)?))
-    }
-
-    pub fn note(&self, keys: &[ArrayRef], sought: &mut SoughtKeys) -> Result<()> {
-        let Keys { equal, times } = self.codec.encode(keys)?;
-        for (row, equal) in equal.iter().enumerate() {
-            let (key, time) = equal.data().split_at(equal.data().len() - self.time_bytes);
-            sought.add(key, times.as_ref().map_or(time, |it| it.row(row).data()));
-        }
-        Ok(())
-    }
-
-    /// Of all the entries that a search within these ranges could find.
-    pub fn digest(&self, ranges: &[KeyRange]) -> std::io::Result<u128> {
-        let (mut cursor, mut sum) = (self.index.cursor(), 0_u128);
-        let mut add = |key: &[u8], value: &[u8]| {
-            sum = sum.wrapping_add(xxh3_128_with_seed(value, xxh3_64(key)));
-        };
-        let may_have =
-            |key: &[u8]| key.is_empty() || self.time_bytes > 0 || self.bloom.may_have(key);
-        for KeyRange { key, times } in ranges.iter().filter(|it| may_have(&it.key)) {
-            let [first, last] = times.each_ref().map(|time| [&key[..], time].concat());
-            if self.codec.time.is_some()
-                && let Some((its, value)) = cursor.before(&first, false)?
-                && its.starts_with(key)
-            {
-                add(its, value);
-            }
-            cursor.between(&first, &last, &mut add)?;
-        }
-        Ok(sum)
-    }
-
-    pub fn digest_of_all(&self) -> std::io::Result<u128> {
-        // A key begins with a small number, which says whether it is null.
-        self.digest(&[KeyRange { key: [].into(), times: [[].into(), [u8::MAX].into()] }])
-    }
-
-    /// For each row of `keys`, at least the bytes that its matches take.
-    pub fn weights(&self, keys: &[ArrayRef]) -> Result<Vec<u64>> {
-        let (count, keys, mut key) = (keys[0].len(), self.codec.encode(keys)?, Vec::new());
-        let weight = |row| {
-            keys.write(row, &mut key);
-            self.index.weight_of(&key) as u64
-        };
-        Ok((0..count).map(weight).collect())
-    }
-}
-
-fn name(at: usize) -> Expr {
-    ident(format!("#{at}"))
-}
-
-fn excess(index: &Index, memory: usize) -> Option<String> {
-    if index.file_bytes > MAX_INDEX_BYTES {
-        Some(format!("its index is over the limit of {} GiB", MAX_INDEX_BYTES >> 30))
-    } else if index.heaviest > MAX_KEY_BYTES {
-        let limit = MAX_KEY_BYTES >> 20;
-        Some(format!("the rows that one row is compared with are over the limit of {limit} MiB"))
-    } else {
-        let limit = memory >> 20;
-        (index.memory > memory).then(|| {
-            format!("its index needs over the {limit} MiB of memory that `--slot-memory` leaves it")
+                _ => None,
+            },
         })
+    }
+
+    pub fn digest_of_all(&self) -> Result<u128, Fault> {
+        match &self.rows {
+            Rows::Periods(it) => Ok(it.digest(Times::ALL)),
+            Rows::Whole(part) => match &**part {
+                Part::Flat(it) => Ok(it.flat.digest_of_all()),
+                Part::Indexed(it) => it.digest_of_all().map_err(Fault::scratch),
+            },
+        }
     }
 }

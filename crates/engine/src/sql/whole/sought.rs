@@ -5,10 +5,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use datafusion::common::HashMap;
+use datafusion::common::{HashMap, HashSet};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use serde::{Deserialize, Serialize};
 use serde_with::{Bytes, serde_as};
+
+use super::keys;
 
 /// Of one side. With more, checking the keys would cost much of what computing the rows does.
 const MAX_BYTES: usize = 40 << 20;
@@ -17,6 +19,16 @@ const CHARGE_STEP: usize = 16 << 10;
 const ALLOCATION_STEP: usize = 16;
 
 static CHARGED_IN_SLOT: AtomicUsize = AtomicUsize::new(0);
+
+/// What some probes looked for, in the terms of how their side was held.
+#[serde_as]
+#[derive(Serialize, Deserialize)]
+pub enum SoughtIn {
+    /// The hashes of their keys, end to end. Another key with one of those only has a bundle computed.
+    Flat(#[serde_as(as = "Bytes")] Vec<u8>, Option<keys::Times>),
+    Periods(Option<keys::Times>),
+    Index(Vec<KeyRange>),
+}
 
 /// A key as an index has it, with the first and last time that followed it. Without a time, those are empty.
 #[serde_as]
@@ -37,6 +49,11 @@ pub struct Charge {
 }
 
 impl Charge {
+    fn new(pool: &Arc<dyn MemoryPool>, limit: usize) -> Self {
+        let memory = MemoryConsumer::new("a lookup's sought keys").register(pool);
+        Self { memory, most_in_slot: limit / 4 }
+    }
+
     fn try_cover(&mut self, bytes: usize) -> bool {
         let more = bytes.saturating_sub(self.memory.size()).next_multiple_of(CHARGE_STEP);
         if more == 0 {
@@ -57,7 +74,38 @@ impl Drop for Charge {
     }
 }
 
-/// Misses are included.
+/// Of a side in memory. Misses are included.
+pub struct SoughtHashes {
+    /// None once there were too many.
+    hashes: Option<HashSet<u32>>,
+    times: Option<keys::Times>,
+    charge: Charge,
+}
+
+impl SoughtHashes {
+    pub fn new(pool: &Arc<dyn MemoryPool>, limit: usize) -> Self {
+        Self { hashes: Some(HashSet::new()), times: None, charge: Charge::new(pool, limit) }
+    }
+
+    pub fn add(&mut self, hashes: &[u32], times: Option<keys::Times>) {
+        times.into_iter().for_each(|it| it.add_to(&mut self.times));
+        let Some(all) = &mut self.hashes else { return };
+        hashes.iter().for_each(|it| _ = all.insert(*it));
+        // Beside the table lies the one that it grows into, or the list that it becomes.
+        let bytes = 3 * all.allocation_size();
+        if bytes > MAX_BYTES || !self.charge.try_cover(bytes) {
+            self.hashes = None;
+            self.charge.take();
+        }
+    }
+
+    pub fn take(&mut self) -> Option<(Vec<u8>, Option<keys::Times>, Charge)> {
+        let (hashes, times) = (self.hashes.replace(HashSet::new()), self.times.take());
+        Some((hashes?.into_iter().flat_map(u32::to_le_bytes).collect(), times, self.charge.take()))
+    }
+}
+
+/// Of an index on disk. Misses are included.
 pub struct SoughtKeys {
     /// How often they have been taken.
     pub round: u32,
@@ -70,8 +118,7 @@ pub struct SoughtKeys {
 
 impl SoughtKeys {
     pub fn new(pool: &Arc<dyn MemoryPool>, limit: usize) -> Self {
-        let memory = MemoryConsumer::new("a lookup's sought keys").register(pool);
-        let charge = Charge { memory, most_in_slot: limit / 4 };
+        let charge = Charge::new(pool, limit);
         Self { round: 0, times: Some(HashMap::new()), boxed_bytes: 0, charge }
     }
 

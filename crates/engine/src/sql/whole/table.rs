@@ -20,6 +20,7 @@ use rebundle_model::Problem;
 use rebundle_model::table::{SourceFile, TablePin, WholeInput};
 use rebundle_sql::any_node;
 
+use super::witness::fingerprint;
 use crate::sql::Pushdown;
 use crate::task::Stores;
 use crate::{Fault, Input};
@@ -29,13 +30,21 @@ const SCAN_BYTES: usize = 32 << 20;
 #[derive(Clone)]
 pub struct WholeTable {
     pub version: Arc<Version>,
-    /// Leaves out rows that the bundle at hand cannot reach.
-    pub reach: Option<Pushdown>,
+    /// Without one, all rows are read.
+    pub subset: Option<Subset>,
+}
+
+#[derive(Clone, Default)]
+pub struct Subset {
+    /// Their places among all.
+    pub files: Arc<[usize]>,
+    pub rows: Pushdown,
 }
 
 pub struct Version {
     pub pin: TablePin,
-    pub rows: u64,
+    /// Stands for its columns and files.
+    pub fingerprint: u128,
     schema: SchemaRef,
     /// Each with whether the cluster collects it.
     files: Vec<(rebundle_columnar::Input, bool)>,
@@ -52,13 +61,13 @@ impl WholeTable {
         });
         let version = Version {
             pin: pin.clone(),
-            rows: files.iter().map(|it| it.rows).sum(),
+            fingerprint: fingerprint(&(&pin.columns, files)),
             schema: rebundle_columnar::scan_schema(&pin.columns)?,
             files: open.collect::<Result<_, Problem>>()?,
             io: stores.io.clone(),
             is_collected: Mutex::default(),
         };
-        Ok(Self { version: Arc::new(version), reach: None })
+        Ok(Self { version: Arc::new(version), subset: None })
     }
 
     pub fn of(node: &LogicalPlan) -> Option<Self> {
@@ -87,6 +96,20 @@ impl WholeTable {
         self.version.files.iter().map(|(it, _)| &it.file)
     }
 
+    pub fn file(&self, at: usize) -> &SourceFile {
+        &self.version.files[at].0.file
+    }
+
+    /// In the files that are read.
+    pub fn rows(&self) -> u64 {
+        self.read().into_iter().map(|at| self.file(at).rows).sum()
+    }
+
+    fn read(&self) -> Vec<usize> {
+        let all = || (0..self.version.files.len()).collect();
+        self.subset.as_ref().map_or_else(all, |it| it.files.to_vec())
+    }
+
     /// Those of one file, unless their bounds may be of reversed values. It reads only the footer.
     pub async fn visit_groups(
         &self,
@@ -110,12 +133,12 @@ impl WholeTable {
         Ok(batches.map_ok(drop).try_collect().await?)
     }
 
-    /// The route's rows, but for those out of reach.
+    /// The route's rows, within any subset.
     pub fn input(&self, route: crate::Route) -> Input {
         let crate::Route { schema, pushdown, .. } = route;
         let is_read = |it: &&FieldRef| schema.fields().find(it.name()).is_some();
         let planned = self.version.schema.fields().iter().filter(is_read).cloned().collect_vec();
-        let all = [pushdown].into_iter().chain(self.reach.clone());
+        let all = [pushdown].into_iter().chain(self.subset.clone().map(|it| it.rows));
         let (predicates, skips): (Vec<_>, Vec<_>) = all.map(|it| (it.predicates, it.prune)).unzip();
         let skips = skips.into_iter().flatten().collect_vec();
         let prune: Prune = Arc::new(move |group| skips.iter().any(|skip| skip(group)));
@@ -128,12 +151,13 @@ impl WholeTable {
             io: self.version.io.clone(),
             ..ScanOptions::new(Arc::new(Schema::new(planned)))
         };
-        let version = Arc::clone(&self.version);
+        let table = self.clone();
         Input::new(move || {
-            let (version, options) = (Arc::clone(&version), options.clone());
+            let (version, read, options) =
+                (Arc::clone(&table.version), table.read(), options.clone());
             // A plan opens all of its scans at once, but seldom reads many at once.
             let start = async move {
-                let files = version.files.iter().map(|(it, _)| it.clone()).collect();
+                let files = read.into_iter().map(|at| version.files[at].0.clone()).collect();
                 let batches = Scan::start(files, options).into_stream().map_ok(|it| it.batch);
                 batches.map_err(move |error| version.fault(error))
             };

@@ -14,8 +14,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::side::Side;
-use super::sought::{Charge, KeyRange};
-use super::spans::{Grains, Spanned};
+use super::sought::{Charge, SoughtIn};
 use crate::Fault;
 
 #[derive(Default)]
@@ -26,15 +25,12 @@ struct Parts {
     /// Stands for what every row rests on, such as a scalar subquery's value.
     fixed: u128,
     sides: Vec<Arc<Side>>,
-    /// Each with the grains that have been wanted of it.
-    spanned: Vec<(Arc<Spanned>, Option<Grains>)>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Sought {
     /// For each side, in order.
-    keys: Vec<Vec<KeyRange>>,
-    grains: Vec<Option<Grains>>,
+    keys: Vec<SoughtIn>,
     #[serde(skip)]
     _memory: Vec<Charge>,
 }
@@ -57,43 +53,25 @@ impl Witness {
         self.0.lock().sides.push(Arc::clone(side));
     }
 
-    pub(super) fn add_spanned(&self, table: Spanned) {
-        self.0.lock().spanned.push((Arc::new(table), None));
-    }
-
-    /// For the join with this `number` among those that each bundle binds.
-    pub(super) fn want(&self, number: usize, grains: impl FnOnce(&Spanned) -> Option<Grains>) {
-        let (table, known) = &mut self.0.lock().spanned[number];
-        *known = known.take().into_iter().chain(grains(table)).reduce(Grains::hull);
-    }
-
     /// For a function that has just been planned. Any probe so far has become one of its constants.
-    pub async fn begin(&self) -> Result<(), Fault> {
+    pub fn begin(&self) -> Result<(), Fault> {
         if let Some(sought) = self.take() {
-            self.fix(&self.digest(&sought).await?);
+            self.fix(&self.digest(&sought)?);
         }
         Ok(())
     }
 
     /// By the calls since the last time. None if that is too much to keep.
     pub fn take(&self) -> Option<Sought> {
-        let Parts { sides, spanned, .. } = &mut *self.0.lock();
-        let keys = Vec::from_iter(sides.iter().map(|it| it.sought.as_ref()?.lock().take()));
-        let grains = spanned.iter_mut().map(|(_, it)| it.take()).collect();
+        let keys = Vec::from_iter(self.0.lock().sides.iter().map(|it| it.take_sought()));
         let (keys, _memory) = keys.into_iter().collect::<Option<_>>()?;
-        Some(Sought { keys, grains, _memory })
+        Some(Sought { keys, _memory })
     }
 
-    pub async fn digest(&self, sought: &Sought) -> Result<u128, Fault> {
-        let Parts { fixed, sides, spanned } = self.0.lock().clone();
-        let mut found = vec![fixed];
-        for (side, keys) in zip(&sides, &sought.keys) {
-            found.push(side.digest(keys).map_err(Fault::scratch)?);
-        }
-        for ((table, _), grains) in zip(&spanned, &sought.grains) {
-            found.push(table.digest(*grains).await?);
-        }
-        Ok(fingerprint(&(found, sides.len(), spanned.len())))
+    pub fn digest(&self, sought: &Sought) -> Result<u128, Fault> {
+        let Parts { fixed, sides } = self.0.lock().clone();
+        let each = zip(&sides, &sought.keys).map(|(side, keys)| side.digest(keys));
+        Ok(fingerprint(&(fixed, each.collect::<Result<Vec<_>, _>>()?, sides.len())))
     }
 }
 

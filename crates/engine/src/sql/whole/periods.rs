@@ -1,0 +1,262 @@
+//! A side that is read by the period, such as prices by the minute. A probe waits for the periods of its own
+//! times, which all runs in the slot then share. So its cost does not grow with the table.
+//!
+//! The last price before some time may be any distance back. So an as-of join also has each period's
+//! *opening*: the latest row of every key before it.
+
+use std::collections::{BTreeMap, HashMap};
+use std::iter::zip;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::{ArrayRef, Int64Array, UInt32Array};
+use arrow::compute::take_arrays;
+use arrow::datatypes::Fields;
+use datafusion::error::Result;
+use itertools::Itertools;
+use parking_lot::Mutex;
+
+use super::keys::{Times, ordinals};
+use super::matches::Matches;
+use super::part::{Charged, Keep, Part};
+use super::probe::LIGHT_BYTES;
+use super::reach::Reach;
+use super::side::Shape;
+use super::table::WholeTable;
+use super::witness::fingerprint;
+use super::zones::{self, Bounds, Zone};
+use super::{Sides, Unbound};
+use crate::Fault;
+use crate::blocking::wait_for;
+
+/// An index on disk costs about as much as this many readings. It is kept longer, as scattered times need.
+const READS_BEFORE_DISK: u32 = 8;
+/// Openings are kept at so many places along the table, for a task that comes from earlier blocks.
+const MILESTONES: usize = 32;
+
+static NUMBERS: AtomicU64 = AtomicU64::new(0);
+
+pub struct Periods {
+    number: u64,
+    shape: Shape,
+    fields: Fields,
+    reach: Reach,
+    sides: Sides,
+    zones: Vec<Zone>,
+    /// For other sides to share.
+    _bounds: Arc<Bounds>,
+    /// The first time of each period but the first.
+    cuts: Vec<i64>,
+    /// Each file's fingerprint and times.
+    files: Vec<(u128, Times)>,
+    /// How often each period has been read.
+    reads: Mutex<HashMap<usize, u32>>,
+    /// By their periods.
+    openings: Mutex<BTreeMap<usize, Arc<Charged>>>,
+    /// The whole side, once it has too many keys for an opening.
+    all: OnceLock<Arc<Part>>,
+}
+
+/// Some probes: their places among all, and their columns.
+type Probes = (Vec<u32>, Vec<ArrayRef>);
+
+impl Periods {
+    pub async fn new(shape: &Shape, reach: Reach, sides: &Sides) -> Result<Self, Fault> {
+        let (table, column, shared) = (&reach.table, reach.column(), &sides.lookups.bounds);
+        let key = (table.version.fingerprint, column.name().clone());
+        let bounds = match shared.get(&key) {
+            Some(known) => known,
+            None => shared.add(key, Bounds::of(table, column).await?),
+        };
+        let times = |it: &Zone<ArrayRef>| {
+            let bounds = reach.times(it.bounds.clone()).ok().and_then(|it| Times::of(&it));
+            Zone { file: it.file, rows: it.rows, bounds: bounds.unwrap_or(Times::ALL) }
+        };
+        let (zones, mut files) = (bounds.0.iter().map(times).collect_vec(), BTreeMap::new());
+        zones.iter().for_each(|it| it.bounds.add_to(files.entry(it.file).or_default()));
+        let file = |(at, times): (usize, Option<_>)| Some((fingerprint(table.file(at)), times?));
+        Ok(Self {
+            number: NUMBERS.fetch_add(1, Relaxed),
+            shape: shape.clone(),
+            fields: shape.fields()?,
+            sides: Sides { witness: None, ..sides.clone() },
+            cuts: zones::cuts(&zones, sides.period_rows()),
+            files: files.into_iter().filter_map(file).collect(),
+            zones,
+            _bounds: bounds,
+            reach,
+            reads: Mutex::default(),
+            openings: Mutex::default(),
+            all: OnceLock::new(),
+        })
+    }
+
+    /// Those that the side has beside the one which is cut.
+    pub fn other_tables(&self) -> &[WholeTable] {
+        &self.reach.others
+    }
+
+    /// No probe has two matches.
+    pub fn is_unique(&self) -> bool {
+        self.shape.is_distinct
+    }
+
+    pub fn times_of(&self, probed: &[ArrayRef]) -> Result<Int64Array> {
+        ordinals(&probed[self.reach.key], self.shape.looks_ahead())
+    }
+
+    /// Of the files that probes at these times could match.
+    pub fn digest(&self, Times(first, last): Times) -> u128 {
+        let reached = Times(if self.shape.as_of.is_some() { i64::MIN } else { first }, last);
+        let files = self.files.iter().filter(|it| it.1.overlaps(reached));
+        files.map(|it| it.0).fold(0, u128::wrapping_add)
+    }
+
+    pub fn find(self: &Arc<Self>, probed: &[ArrayRef]) -> Result<Matches> {
+        let (count, mut found) = (probed[0].len(), Vec::new());
+        for (period, (places, own)) in self.by_period(probed)? {
+            let (opening, part) = self.load(period)?;
+            let matches = part.find(&own)?;
+            if let Some(opening) = opening {
+                let lacking = (0..).zip(matches.each()).filter(|it| it.1.is_empty()).map(|it| it.0);
+                let (rest, theirs) = pick(&own, lacking.collect())?;
+                let rest = rest.into_iter().map(|it| places[it as usize]).collect();
+                found.push((rest, opening.flat.find(&theirs, None)?.detached(&self.fields)?));
+            } else if places.len() == count {
+                return Ok(matches);
+            }
+            found.push((places, matches.detached(&self.fields)?));
+        }
+        Matches::merge(count, &found, &self.fields)
+    }
+
+    pub fn weights(self: &Arc<Self>, probed: &[ArrayRef]) -> Result<Vec<u64>> {
+        let mut all = vec![0; probed[0].len()];
+        for (period, (places, own)) in self.by_period(probed)? {
+            let (opening, part) = self.load(period)?;
+            let earlier = opening.map_or(0, |it| it.flat.heaviest) as u64;
+            let weights = match part.heaviest() {
+                light @ ..=LIGHT_BYTES => vec![light as u64; places.len()],
+                _ => part.weights(&own)?,
+            };
+            zip(places, weights).for_each(|(place, it)| all[place as usize] = it.max(earlier));
+        }
+        Ok(all)
+    }
+
+    fn period_of(&self, time: i64) -> usize {
+        self.cuts.partition_point(|it| *it <= time)
+    }
+
+    fn times_in(&self, periods: std::ops::Range<usize>) -> Times {
+        let first = periods.start.checked_sub(1).map_or(i64::MIN, |it| self.cuts[it]);
+        Times(first, self.cuts.get(periods.end - 1).map_or(i64::MAX, |it| it - 1))
+    }
+
+    fn by_period(&self, probed: &[ArrayRef]) -> Result<Vec<(usize, Probes)>> {
+        let times = self.times_of(probed)?;
+        let Some(Times(first, last)) = Times::of(&times) else { return Ok(Vec::new()) };
+        if self.period_of(first) == self.period_of(last) {
+            let places = (0..times.len() as u32).collect();
+            return Ok(vec![(self.period_of(first), (places, probed.to_vec()))]);
+        }
+        let mut places = BTreeMap::<_, Vec<_>>::new();
+        let each = zip(&times, 0..).filter_map(|(time, at)| Some((self.period_of(time?), at)));
+        for (period, run) in &each.chunk_by(|it| it.0) {
+            places.entry(period).or_default().extend(run.map(|it| it.1));
+        }
+        places.into_iter().map(|(period, it)| Ok((period, pick(probed, it)?))).collect()
+    }
+
+    /// Its opening, if it needs one, and its rows.
+    fn load(self: &Arc<Self>, period: usize) -> Result<(Option<Arc<Charged>>, Arc<Part>)> {
+        let (lookups, key) = (&self.sides.lookups, (self.number, period));
+        let mut opening = None;
+        if self.shape.as_of.is_some() && period > 0 && self.all.get().is_none() {
+            opening = self.openings.lock().get(&period).cloned();
+            if opening.is_none() {
+                let this = Arc::clone(self);
+                opening = wait_for(async move { this.open(period).await })?;
+            }
+            if opening.is_none() {
+                let all = self.build(self.shape.clone(), 0)?;
+                self.all.get_or_init(|| all);
+            }
+        }
+        if let Some(all) = self.all.get() {
+            return Ok((None, Arc::clone(all)));
+        }
+        if let Some(part) = lookups.recall(key) {
+            return Ok((opening, part));
+        }
+        let reads = *self.reads.lock().entry(period).and_modify(|it| *it += 1).or_default();
+        let room = self.sides.memory() / 4;
+        let own_room = if reads < READS_BEFORE_DISK { room } else { 0 };
+        let part = self.build(self.during(period..period + 1)?, own_room)?;
+        lookups.keep(key, &part, room);
+        Ok((opening, part))
+    }
+
+    fn build(&self, shape: Shape, room: usize) -> Result<Arc<Part>, Fault> {
+        let sides = self.sides.clone();
+        match wait_for(async move { Part::build(&shape, room, &sides).await }) {
+            Ok(part) => Ok(Arc::new(part)),
+            Err(Unbound::Fault(fault)) => Err(fault),
+            Err(Unbound::TooLarge(cause)) => Err(Fault::failed(format!(
+                "one bundle reaches too much of `{:?}`: {cause}",
+                self.reach.table
+            ))),
+        }
+    }
+
+    fn during(&self, periods: std::ops::Range<usize>) -> Result<Shape> {
+        let times = self.times_in(periods);
+        let files = self.zones.iter().filter(|it| it.bounds.overlaps(times)).map(|it| it.file);
+        self.reach.only(&self.shape, times, files.dedup().collect())
+    }
+
+    /// None if it does not fit in memory.
+    async fn open(&self, period: usize) -> Result<Option<Arc<Charged>>, Fault> {
+        let earlier =
+            self.openings.lock().range(..period).next_back().map(|(a, b)| (*a, b.clone()));
+        let (start, mut opening) = earlier.unzip();
+        let (mut start, stride) = (start.unwrap_or(0), self.cuts.len().div_ceil(MILESTONES));
+        while start < period {
+            let end = period.min((start + 1).next_multiple_of(stride));
+            let (shape, keep) =
+                (self.during(start..end)?, Keep::Latest(opening.as_ref().map(|it| &it.flat)));
+            let Some(next) =
+                Charged::build(&shape, keep, self.sides.memory() / 8, &self.sides).await?
+            else {
+                self.openings.lock().clear();
+                return Ok(None);
+            };
+            self.keep_opening(end, opening.insert(Arc::new(next)));
+            start = end;
+        }
+        Ok(opening)
+    }
+
+    /// When they take too much memory, the one goes that is nearest to the next.
+    fn keep_opening(&self, period: usize, opening: &Arc<Charged>) {
+        let (mut all, room) = (self.openings.lock(), self.sides.memory() / 16);
+        all.insert(period, Arc::clone(opening));
+        while all.len() > 2 && all.values().map(|it| it.flat.memory()).sum::<usize>() > room {
+            let pairs = all.keys().copied().tuple_windows().filter(|(it, _)| *it != period);
+            let (nearest, _) = pairs.min_by_key(|(a, b)| b - a).expect("there are two pairs");
+            all.remove(&nearest);
+        }
+    }
+}
+
+impl Drop for Periods {
+    fn drop(&mut self) {
+        self.sides.lookups.forget(self.number);
+    }
+}
+
+fn pick(probed: &[ArrayRef], places: Vec<u32>) -> Result<Probes> {
+    let columns = take_arrays(probed, &UInt32Array::from(places.clone()), None)?;
+    Ok((places, columns))
+}
