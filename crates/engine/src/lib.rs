@@ -15,6 +15,7 @@ mod python;
 mod query;
 mod row_checks;
 mod sample;
+mod sealed;
 mod slot;
 mod sql;
 mod step_cache;

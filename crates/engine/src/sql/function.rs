@@ -127,6 +127,9 @@ pub struct Planned {
     pub session: SessionState,
     /// Of the sources.
     pub schemas: Vec<SchemaRef>,
+    /// The time may have a say in its rows, or only stamp them.
+    pub reads_clock: bool,
+    pub calls_clock: bool,
 }
 
 impl Planned {
@@ -139,6 +142,7 @@ impl Planned {
     ) -> Result<Self, Problem> {
         let select = Select::of(function)?;
         select.sources()?;
+        let (reads_clock, calls_clock) = (select.reads_clock(), select.calls_clock());
         let mut schemas = Vec::new();
         let mut tables: BTreeMap<_, _> = whole.tables().collect();
         for (index, pin) in sources.iter().enumerate() {
@@ -155,7 +159,7 @@ impl Planned {
         let (plan, kinds) = select.plan(&session, &tables).await?;
         let stamps = rebundle_sql::stamps(&plan);
         let plan = whole.assign(session.optimize(&plan).map_err(problem)?, sources)?;
-        Ok(Self { plan, kinds, stamps, session, schemas })
+        Ok(Self { plan, kinds, stamps, session, schemas, reads_clock, calls_clock })
     }
 }
 
@@ -170,7 +174,7 @@ impl SqlFunction {
         ties: Ties,
         runtime: &RuntimeEnv,
     ) -> Result<Self, Problem> {
-        let Planned { plan, kinds, stamps, session, schemas } =
+        let Planned { plan, kinds, stamps, session, schemas, reads_clock, .. } =
             Planned::new(function, sources, whole, now, runtime).await?;
         rebundle_sql::try_calls(&plan, &session).map_err(problem)?;
         let output = Arc::clone(plan.schema().inner());
@@ -181,8 +185,7 @@ impl SqlFunction {
         }
         let order = Order::of(&plan);
         let unbound = whole.is_read_by(&plan).then(|| plan.clone());
-        let witness = (unbound.is_some() && !Select::of(function)?.reads_clock())
-            .then(Arc::<Witness>::default);
+        let witness = (unbound.is_some() && !reads_clock).then(Arc::<Witness>::default);
         let whole = &whole.seen_by(witness.clone());
         let plan = whole.bind(plan, &session, sources.is_empty()).await?;
 

@@ -7,7 +7,6 @@
 //! damaged or lost only has its bundle computed.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -18,10 +17,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::{LeasedTask, Loaded};
+use crate::sealed::PATIENCE;
 use crate::sql::{Sought, Witness, fingerprint};
-
-/// For the store. A memo is not worth a longer wait.
-const PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Serialize, Deserialize)]
 struct Memo {

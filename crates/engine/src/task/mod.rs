@@ -12,6 +12,7 @@ mod held;
 mod lease;
 mod memo;
 mod pace;
+mod ranges;
 mod replay;
 mod routes;
 mod shared_scan;

@@ -7,15 +7,18 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Instant;
 
+use arrow::array::RecordBatch;
 use futures::{FutureExt, TryStreamExt};
 use rebundle_columnar::PartialWriter;
-use rebundle_model::layout;
 use rebundle_model::worker_link::Ending;
+use rebundle_model::{BlockRange, layout};
 
 use super::consumer::{Consumer, Output};
 use super::lease::Checkpoint;
+use super::ranges::Ranges;
 use super::stage_inputs::StageInputs;
 use super::{LeasedTask, Loaded, Runner, ending};
+use crate::batches::{unpin, visible_bytes};
 use crate::sql::StageFunction;
 use crate::{Call, Fault, Function, Input};
 
@@ -37,6 +40,8 @@ pub struct Pass<'a> {
     sink: Sink,
     pub frugal: bool,
     calls: usize,
+    /// Rows that are not sent on yet, and their bytes.
+    held: Option<(Vec<RecordBatch>, usize)>,
 }
 
 impl Runner {
@@ -82,9 +87,16 @@ impl Runner {
                 Sink::Target(Box::new(Consumer::new(lease, 0, Arc::clone(run), Vec::new(), output)))
             }
         };
-        let mut pass = Pass { inputs, sink, frugal, calls: 0 };
+        let mut pass = Pass { inputs, sink, frugal, calls: 0, held: None };
         if !function.is_single || inputs.task.places.start == 0 {
-            inputs.feed(&mut pass).await?;
+            match Ranges::of(inputs, self.stores.data()?) {
+                Some(ranges) => {
+                    ranges.feed(&mut pass).await?;
+                    // The partial must not show which ranges were computed.
+                    pass.calls = 0;
+                }
+                None => inputs.feed(inputs.task.places, &mut pass).await?,
+            }
             // A total of no rows is a row.
             if pass.calls == 0 {
                 let count = inputs.task.partials.len() + function.routes().len();
@@ -121,13 +133,42 @@ impl Pass<'_> {
             lease.beat();
             match &mut self.sink {
                 _ if batch.num_rows() == 0 => {}
-                Sink::Partial(writer) => {
-                    let (rows, places) = function.place(&batch)?;
-                    lease.with_store(writer.write(&rows, &places)).await?;
-                }
+                Sink::Partial(_) => self.give(function.as_sent(&batch)?).await?,
                 Sink::Target(consumer) => consumer.write(batch, lease.task.span.start).await?,
             }
         }
         Ok(())
+    }
+
+    /// The rows of these `places`. None if they are too many, and have been sent on.
+    pub async fn hold(&mut self, places: BlockRange) -> Result<Option<Vec<RecordBatch>>, Fault> {
+        self.held = Some(Default::default());
+        self.inputs.feed(places, self).await?;
+        Ok(self.held.take().map(|it| it.0))
+    }
+
+    async fn give(&mut self, rows: RecordBatch) -> Result<(), Fault> {
+        let Some((held, bytes)) = &mut self.held else { return self.send(Some(vec![rows])).await };
+        *bytes += visible_bytes(&rows);
+        held.push(unpin(rows)?);
+        let excess = self.held.take_if(|it| it.1 > self.inputs.held_bytes());
+        self.send(excess.map(|it| it.0)).await
+    }
+
+    /// Writes any `rows` to the partial.
+    pub async fn send(&mut self, rows: Option<Vec<RecordBatch>>) -> Result<(), Fault> {
+        let Sink::Partial(writer) = &mut self.sink else {
+            unreachable!("a last stage sends nothing")
+        };
+        for rows in rows.into_iter().flatten() {
+            let places = self.inputs.stage.function.places(&rows)?;
+            self.inputs.lease.with_store(writer.write(&rows, &places)).await?;
+        }
+        Ok(())
+    }
+
+    /// As few as mean the same to the next stage.
+    pub async fn merged(&self, rows: Vec<RecordBatch>) -> Result<Vec<RecordBatch>, Fault> {
+        self.inputs.stage.function.merged(rows, self.frugal).await
     }
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rebundle_columnar::{Error, read_partials};
+use rebundle_columnar::{Error, Io, read_partials};
 use rebundle_model::job::DataFile;
 use rebundle_model::plan::Splitting;
 use rebundle_model::stages::StageTask;
@@ -54,15 +54,25 @@ impl<'a> StageInputs<'a> {
         self.lost.get().cloned()
     }
 
-    pub async fn feed(&self, pass: &mut Pass<'_>) -> Result<(), Fault> {
+    pub fn io(&self) -> Io {
+        self.runner.stores.io.clone()
+    }
+
+    /// Of the rows of one [range](super::ranges).
+    pub fn held_bytes(&self) -> usize {
+        self.runner.budget.operators() / 16
+    }
+
+    /// Only a stage that reads sources can be given less than all of the task's `places`.
+    pub async fn feed(&self, places: BlockRange, pass: &mut Pass<'_>) -> Result<(), Fault> {
         if self.stage.run.plan.stages[self.task.stage].tables.is_empty() {
             return self.by_places(pass).await;
         }
         match self.stage.function.splitting {
-            Splitting::Rows => self.by_rows(pass).await,
-            Splitting::Blocks => self.by_blocks(pass).await,
+            Splitting::Rows => self.by_rows(places, pass).await,
+            Splitting::Blocks => self.by_blocks(places, pass).await,
             Splitting::Never => {
-                for bundle in self.bundles() {
+                for bundle in self.bundles(places) {
                     self.all_at_once(bundle.blocks(), pass).await?;
                 }
                 Ok(())
@@ -114,11 +124,11 @@ impl<'a> StageInputs<'a> {
         Ok(Some(pieces.finish(inputs)))
     }
 
-    async fn by_rows(&self, pass: &mut Pass<'_>) -> Result<(), Fault> {
-        let reads = self.reads(self.task.places, false)?;
-        let (mut most, counts) = (FIRST_STEP_ROWS, self.rows(self.task.places));
+    async fn by_rows(&self, places: BlockRange, pass: &mut Pass<'_>) -> Result<(), Fault> {
+        let reads = self.reads(places, false)?;
+        let (mut most, counts) = (FIRST_STEP_ROWS, self.rows(places));
         for source in &reads.sources {
-            let mut reader = Reader::new(source.scan_in_steps(self.task.places, None), self.lease);
+            let mut reader = Reader::new(source.scan_in_steps(places, None), self.lease);
             loop {
                 let (start, mut gather) =
                     (reader.position, Gather::new(source, &self.runner.spool()));
@@ -134,14 +144,14 @@ impl<'a> StageInputs<'a> {
         Ok(())
     }
 
-    async fn by_blocks(&self, pass: &mut Pass<'_>) -> Result<(), Fault> {
+    async fn by_blocks(&self, places: BlockRange, pass: &mut Pass<'_>) -> Result<(), Fault> {
         let start = |bundle: BundleId| {
             let reads = self.reads(bundle.blocks(), true)?;
             let scans =
                 reads.sources.iter().map(|it| Scans::start(it, bundle.blocks())).collect_vec();
             Ok::<_, Fault>((bundle, reads, scans))
         };
-        let (mut started, mut most) = (self.bundles().map(start).peekable(), FIRST_STEP_ROWS);
+        let (mut started, mut most) = (self.bundles(places).map(start).peekable(), FIRST_STEP_ROWS);
         while let Some((bundle, reads, scans)) = started.next().transpose()? {
             // The next bundle's first bytes are fetched meanwhile.
             started.peek();
@@ -183,9 +193,8 @@ impl<'a> StageInputs<'a> {
         pass.call(inputs, self.rows(places)).await
     }
 
-    /// Those of the task's bundles that may have rows.
-    fn bundles(&self) -> impl Iterator<Item = BundleId> + use<> {
-        let places = self.task.places;
+    /// Those of these `places` that may have rows.
+    fn bundles(&self, places: BlockRange) -> impl Iterator<Item = BundleId> + use<> {
         let placed = (0..self.task.partials.len()).filter(|at| !self.is_broadcast(*at));
         let partials = placed.flat_map(|at| &self.task.partials[at]).map(|it| it.blocks);
         let all = self.lease.task.inputs.iter().flatten().map(|it| it.blocks).chain(partials);
@@ -196,7 +205,7 @@ impl<'a> StageInputs<'a> {
         each.collect_vec().into_iter().kmerge().dedup().map(BundleId)
     }
 
-    fn files(&self, blocks: BlockRange) -> Vec<Vec<SourceFile>> {
+    pub fn files(&self, blocks: BlockRange) -> Vec<Vec<SourceFile>> {
         let inside = |files: &Vec<SourceFile>| {
             files.iter().filter(|it| it.blocks.overlaps(blocks)).cloned().collect()
         };

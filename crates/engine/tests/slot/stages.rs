@@ -1,5 +1,7 @@
 //! A function with stages gives the rows of one query, however its stages are divided among tasks.
 
+mod ranges;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +32,8 @@ struct Chain {
     tables: Vec<Table>,
     batches: Vec<Vec<RecordBatch>>,
     tasks: u64,
+    /// Of the tasks of a stage that is cut by blocks, unless it is the last.
+    ends: Vec<u64>,
     world: World,
 }
 
@@ -45,7 +49,8 @@ impl Chain {
         let world = World::new();
         let tables =
             ["logs", "txs"].iter().zip(&batches).map(|it| world.table(it.0, it.1, rows / 3));
-        Self { slot: world.slot(), tables: tables.collect(), batches, tasks: 0, world }
+        let (tables, ends) = (tables.collect(), vec![0, 1000, 4000, 5000]);
+        Self { slot: world.slot(), tables, batches, tasks: 0, ends, world }
     }
 
     fn stages(&mut self, text: &str) -> Result<Vec<Stage>, Problem> {
@@ -53,7 +58,7 @@ impl Chain {
             function: sql(text),
             tables: self.tables.iter().map(|it| it.pin.clone()).collect(),
             // Too many for each slot to total them.
-            rows: vec![u64::from(u32::MAX); 2],
+            rows: vec![u64::from(u32::MAX); self.tables.len()],
             may_stage: true,
             per_bundle: false,
             block_column: "block_number".into(),
@@ -96,7 +101,7 @@ impl Chain {
         for stage in &plan.stages {
             let bounds = match stage.cut {
                 Cut::Keys => vec![0, 1, 400, BUCKETS],
-                Cut::Blocks if made.len() + 1 < plan.stages.len() => vec![0, 1000, 4000, 5000],
+                Cut::Blocks if made.len() + 1 < plan.stages.len() => self.ends.clone(),
                 Cut::Blocks => (0..=BUNDLES).map(|it| it * 1000).collect(),
             };
             results.clear();

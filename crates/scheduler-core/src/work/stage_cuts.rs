@@ -3,8 +3,8 @@
 //! The number of tasks follows the bytes and the slots, never the bundles. Each task of the next
 //! stage reads a part of each one's file, so that bounds a shuffle's requests too.
 
-use rebundle_model::BlockRange;
 use rebundle_model::stages::MAX_STAGE_JOBS;
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange};
 
 /// What opening a file costs, as the bytes that could be read in that time.
 const FILE_BYTES: u64 = 256 << 10;
@@ -81,6 +81,18 @@ impl Load {
     }
 }
 
+/// Moves the ends of tasks to round numbers of bundles, by a sixth of a task at most. Workers keep the totals
+/// of such ranges, and a later run finds them however it is cut.
+pub(super) fn aligned(mut cut: Vec<BlockRange>) -> Vec<BlockRange> {
+    let lengths = Vec::from_iter(cut.iter().map(|it| (it.end - it.start) / BUNDLE_BLOCKS));
+    for at in 1..cut.len() {
+        let unit = BUNDLE_BLOCKS << (lengths[at - 1].min(lengths[at]) / 3).max(1).ilog2();
+        let end = (cut[at].start + unit / 2) / unit * unit;
+        (cut[at - 1].end, cut[at].start) = (end, end);
+    }
+    cut
+}
+
 #[cfg(test)]
 mod tests {
     use rebundle_model::BundleId;
@@ -101,6 +113,16 @@ mod tests {
             assert_eq!((cuts.len(), cuts[0].start, cuts[tasks - 1].end), (tasks, 5000, 42_005_000));
             assert!(cuts.windows(2).all(|it| it[0].end == it[1].start && it[0].end % 1000 == 0));
         }
+    }
+
+    #[test]
+    fn tasks_of_sources_end_at_round_numbers_unless_they_are_short() {
+        let ends = |count| {
+            let cut = aligned(bundles(std::iter::repeat_n(4 << 20, count)).cut(8));
+            Vec::from_iter(cut.iter().map(|it| it.end / 1000))
+        };
+        assert_eq!(ends(400), [48, 112, 160, 208, 256, 304, 352, 405]);
+        assert_eq!(ends(16), [7, 9, 11, 13, 15, 17, 19, 21]);
     }
 
     #[test]

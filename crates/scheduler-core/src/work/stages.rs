@@ -11,7 +11,7 @@ use rebundle_model::stages::{BUCKETS, Cut, StageTask};
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, RunId, Span};
 
-use super::stage_cuts::Load;
+use super::stage_cuts::{Load, aligned};
 use crate::Scheduler;
 use crate::config::sabotaged;
 use crate::job::{Accepted, Job};
@@ -116,7 +116,8 @@ impl Run {
         partials.iter().for_each(|it| load.add_partial(it.blocks, it.bytes));
         let inputs = self.inputs.as_ref().expect("its run has started");
         inputs.scanned(number, read).flatten().for_each(|it| load.add_source(it.blocks, it.bytes));
-        Ok(load.cut(slots))
+        let cut = load.cut(slots);
+        Ok(if stage.cut == Cut::Blocks && stage.inputs.is_empty() { aligned(cut) } else { cut })
     }
 
     /// None once only its bundles are left.

@@ -1,5 +1,6 @@
 //! The walk over a plan, and what it knows of each node's rows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult};
@@ -25,6 +26,8 @@ pub struct Cutter<'a> {
     pub sources: &'a [TablePin],
     pub session: &'a SessionState,
     pub stages: Vec<StagePlan>,
+    /// For some stages, a plan on a scan of their own rows that gives fewer, which mean the same.
+    pub merges: BTreeMap<usize, LogicalPlan>,
     /// Whether a group, a window or a limit has needed rows of several bundles.
     pub regroups: bool,
     names: usize,
@@ -128,7 +131,14 @@ impl Spread {
 
 impl<'a> Cutter<'a> {
     pub fn new(sources: &'a [TablePin], session: &'a SessionState) -> Self {
-        Self { sources, session, stages: Vec::new(), regroups: false, names: 0 }
+        Self {
+            sources,
+            session,
+            stages: Vec::new(),
+            merges: BTreeMap::new(),
+            regroups: false,
+            names: 0,
+        }
     }
 
     /// Under a name that no other column has.

@@ -36,6 +36,12 @@ impl Cutter<'_> {
         if rows.has_together(keys) { Ok(rows) } else { self.by_hash(rows, keys) }
     }
 
+    /// The stage whose rows these are, if they have just been sent.
+    pub fn sender_of(&self, rows: &Fragment) -> Option<usize> {
+        let LogicalPlan::TableScan(scan) = rows.plan.inputs().first()? else { return None };
+        SourceTable::of(scan)?.index.checked_sub(self.sources.len())
+    }
+
     /// Two fragments whose keys have the same types are spread alike.
     pub fn by_hash(&mut self, rows: Fragment, keys: &[Expr]) -> Result<Fragment> {
         let keys = keys.iter().filter(|it| !it.is_volatile()).cloned().collect_vec();

@@ -1,5 +1,6 @@
 //! Checks a function's stages, and makes one of them ready to be called.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -7,17 +8,21 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
+use futures::TryStreamExt;
 use itertools::Itertools;
 use rebundle_columnar::dense_type;
 use rebundle_model::Problem;
 use rebundle_model::plan::Splitting;
 use rebundle_model::stages::{Cut, Stage};
 use rebundle_model::table::TablePin;
-use rebundle_sql::problem;
+use rebundle_sql::{any_node, problem};
 
 use super::exchange::sent_schema;
+use super::guards::has_guard;
 use super::placing::Placing;
+use super::windows::is_drawn;
 use super::{StagePlan, cut};
+use crate::batches::unpin;
 use crate::sql::class::classify;
 use crate::sql::function::{Executor, Planned, columns_read, plan_text};
 use crate::sql::leaf::Routes;
@@ -25,13 +30,14 @@ use crate::sql::lower::as_planned;
 use crate::sql::order::Order;
 use crate::sql::table::SourceTable;
 use crate::sql::whole::{PerBundle, Whole};
-use crate::{Batches, Call, Fault, Function, Route};
+use crate::{Batches, Call, Fault, Function, Input, Route};
 
 /// A function that has been cut.
 pub struct Staged<'a> {
     planned: Planned,
     whole: &'a Whole,
     stages: Vec<StagePlan>,
+    merges: BTreeMap<usize, LogicalPlan>,
 }
 
 /// A call's inputs are the stage's partials, and then its routes.
@@ -40,6 +46,9 @@ pub struct StageFunction {
     pub splitting: Splitting,
     /// Only the task that has bucket 0 runs it.
     pub is_single: bool,
+    /// It sends on rows that follow from its tables alone, range by range.
+    pub may_be_kept: bool,
+    merge: Option<Executor>,
     /// The columns of each stage that it reads.
     received: Vec<SchemaRef>,
     /// Likewise, how their rows were placed.
@@ -54,8 +63,8 @@ pub struct StageFunction {
 impl<'a> Staged<'a> {
     /// Takes a plan in which no source has been chosen to be read `whole`.
     pub fn new(planned: Planned, sources: &[TablePin], whole: &'a Whole) -> Result<Self, Problem> {
-        let stages = cut(&planned.plan, sources, whole.block_column(), &planned.session)?;
-        Ok(Self { planned, whole, stages })
+        let (stages, merges) = cut(&planned.plan, sources, whole.block_column(), &planned.session)?;
+        Ok(Self { planned, whole, stages, merges })
     }
 
     pub fn stages(&self) -> Vec<Stage> {
@@ -106,11 +115,31 @@ impl<'a> Staged<'a> {
             (executor.map_err(problem)?, routes.finish())
         };
         routes.iter_mut().for_each(|it| it.source -= given);
+        // A guard must see all rows.
+        let is_unsteady =
+            |node: &LogicalPlan| is_drawn(node) || node.expressions().iter().any(has_guard);
+        let may_be_kept = placing.is_some()
+            && stage.cut == Cut::Blocks
+            && given == 0
+            && !self.planned.reads_clock
+            // A stamp is added after any total.
+            && (!self.planned.calls_clock || self.merges.contains_key(&at))
+            && !any_node(plan, is_unsteady);
+        let mut merge = None;
+        if let Some(plan) = self.merges.get(&at).filter(|_| may_be_kept) {
+            let plan =
+                self.partials_first(&Stage { inputs: vec![at], ..stage.clone() }, plan.clone())?;
+            let mut routes = Routes::of_stage(1);
+            let compiled = Executor::compile(&plan, session, Splitting::Never, &mut routes).await;
+            merge = Some(compiled.map_err(problem)?);
+        }
         let dense = |it: &Arc<Field>| Field::clone(it).with_data_type(dense_type(it.data_type()));
         let sent = Schema::new(sent_schema(plan).fields().iter().map(dense).collect_vec());
         Ok(StageFunction {
             splitting,
             is_single: *is_single,
+            may_be_kept,
+            merge,
             received,
             placings: stage
                 .inputs
@@ -151,11 +180,31 @@ impl StageFunction {
         self.sent.as_ref().map(|(_, schema)| schema)
     }
 
-    /// Some of its output as a partial holds it, and each row's place.
-    pub fn place(&self, rows: &RecordBatch) -> Result<(RecordBatch, Vec<u64>), Fault> {
-        let (placing, schema) = self.sent.as_ref().expect("the last stage places nothing");
-        let rows = as_planned(rows, schema)?;
-        placing.places(&rows).map(|places| (rows, places))
+    /// Some of its output as a partial holds it.
+    pub fn as_sent(&self, rows: &RecordBatch) -> Result<RecordBatch, Fault> {
+        Ok(as_planned(rows, self.sent().expect("the last stage sends nothing"))?)
+    }
+
+    /// Of each of such rows.
+    pub fn places(&self, rows: &RecordBatch) -> Result<Vec<u64>, Fault> {
+        self.sent.as_ref().expect("the last stage places nothing").0.places(rows)
+    }
+
+    /// Such `rows`, with the states of equal groups merged if it sends any.
+    pub async fn merged(
+        &self,
+        rows: Vec<RecordBatch>,
+        frugal: bool,
+    ) -> Result<Vec<RecordBatch>, Fault> {
+        let Some(merge) = self.merge.as_ref().filter(|_| rows.len() > 1) else { return Ok(rows) };
+        let count = rows.iter().map(|it| it.num_rows() as u64).sum();
+        let merged = merge.call(Call::alone(vec![Input::of(rows)], vec![count], frugal));
+        let merged: Vec<_> = merged.try_collect().await?;
+        merged
+            .iter()
+            .filter(|it| it.num_rows() > 0)
+            .map(|it| Ok(unpin(self.as_sent(it)?)?))
+            .collect()
     }
 
     /// Rows of a partial, as its `input` takes them.

@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 
-use super::cutter::{Cutter, Fragment};
+use super::cutter::{Cutter, Fragment, Spread};
 use super::guards::has_guard;
 use super::phase::{Gives, Phase};
 use super::{column, columns, named_as};
@@ -102,7 +102,13 @@ impl Cutter<'_> {
 
     fn merge(&mut self, mut states: States, gives: Gives) -> Result<States> {
         let (keys, merges) = (states.keys(), states.merges(gives));
+        let (is_first, to_states) =
+            (states.rows.spread == Spread::Bundles, states.merges(Gives::State));
         let rows = self.together(states.rows, &keys)?;
+        if let Some(stage) = self.sender_of(&rows).filter(|_| is_first) {
+            let merge = self.aggregate(rows.plan.clone(), keys.clone(), to_states)?;
+            self.merges.insert(stage, merge);
+        }
         states.rows = rows.then(|it| self.aggregate(it, keys, merges))?;
         Ok(states)
     }

@@ -18,6 +18,7 @@ mod phase;
 mod placing;
 mod windows;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::common::DFSchema;
@@ -35,13 +36,13 @@ pub use self::function::{StageFunction, Staged};
 use super::whole::reads_a_bundle;
 
 /// Takes an optimised plan. There are no stages unless it groups, orders or limits rows across bundles,
-/// or its target, its totals or all of its tables have no block column.
+/// or its target, its totals or all of its tables have no block column. With them come their [merges](Cutter::merges).
 pub fn cut(
     plan: &LogicalPlan,
     sources: &[TablePin],
     block_column: &str,
     session: &SessionState,
-) -> Result<Vec<StagePlan>, Problem> {
+) -> Result<(Vec<StagePlan>, BTreeMap<usize, LogicalPlan>), Problem> {
     let recurs = |it: &LogicalPlan| matches!(it, LogicalPlan::RecursiveQuery(_));
     if any_node(plan, |it| recurs(it) && !is_within_bundles(it)) {
         return Err(Problem::invalid("a recursion cannot be computed across bundles").hint(
@@ -56,7 +57,7 @@ pub fn cut(
     let has_no_blocks =
         block_column.is_empty() || (totals || sources.is_empty()) && block.is_none();
     if !cutter.regroups && !has_no_blocks {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     }
     if block.is_some_and(|at| !blocks::of_sources(plan)[at]) {
         return Err(Problem::invalid(format!(
@@ -68,7 +69,7 @@ pub fn cut(
              for a table without blocks; or pass `--per-bundle` if each bundle by itself is meant",
         ));
     }
-    Ok(cutter.stages)
+    Ok((cutter.stages, cutter.merges))
 }
 
 fn column(plan: &LogicalPlan, at: usize) -> Expr {

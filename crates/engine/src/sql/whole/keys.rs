@@ -47,6 +47,17 @@ pub fn ordinals(values: &ArrayRef, is_reversed: bool) -> Result<Int64Array> {
     Ok(if is_reversed { rising.unary(|it| !it) } else { rising })
 }
 
+/// The values of that type which have these rising [`ordinals`].
+pub fn values_at(Times(first, last): Times, ty: &DataType) -> Result<ArrayRef> {
+    let both = Int64Array::from(vec![first, last]);
+    Ok(match ty {
+        DataType::UInt64 => {
+            Arc::new(both.unary::<_, UInt64Type>(|it| (it ^ i64::MIN).cast_unsigned()))
+        }
+        other => cast(&both, other)?,
+    })
+}
+
 /// None where a key is its own bytes.
 pub struct KeyCodec(Option<RowConverter>);
 

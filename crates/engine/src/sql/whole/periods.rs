@@ -17,14 +17,13 @@ use datafusion::error::Result;
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-use super::keys::{Times, ordinals};
+use super::keys::{Times, ordinals, values_at};
 use super::matches::Matches;
 use super::part::{Charged, Keep, Part};
 use super::probe::LIGHT_BYTES;
 use super::reach::Reach;
 use super::side::Shape;
 use super::table::WholeTable;
-use super::witness::fingerprint;
 use super::zones::{self, Bounds, Zone};
 use super::{Sides, Unbound};
 use crate::Fault;
@@ -43,13 +42,12 @@ pub struct Periods {
     fields: Fields,
     reach: Reach,
     sides: Sides,
-    zones: Vec<Zone>,
     /// For other sides to share.
     _bounds: Arc<Bounds>,
     /// The first time of each period but the first.
     cuts: Vec<i64>,
-    /// Each file's fingerprint and times.
-    files: Vec<(u128, Times)>,
+    /// Each file's fingerprint, and its times if it has any.
+    files: Vec<(u128, Option<Times>)>,
     /// How often each period has been read.
     reads: Mutex<HashMap<usize, u32>>,
     /// By their periods.
@@ -67,23 +65,25 @@ impl Periods {
         let key = (table.version.fingerprint, column.name().clone());
         let bounds = match shared.get(&key) {
             Some(known) => known,
-            None => shared.add(key, Bounds::of(table, column).await?),
+            None => shared.add(key, Bounds::of(table, column, &sides.lookups.stores).await?),
         };
-        let times = |it: &Zone<ArrayRef>| {
-            let bounds = reach.times(it.bounds.clone()).ok().and_then(|it| Times::of(&it));
-            Zone { file: it.file, rows: it.rows, bounds: bounds.unwrap_or(Times::ALL) }
-        };
-        let (zones, mut files) = (bounds.0.iter().map(times).collect_vec(), BTreeMap::new());
-        zones.iter().for_each(|it| it.bounds.add_to(files.entry(it.file).or_default()));
-        let file = |(at, times): (usize, Option<_>)| Some((fingerprint(table.file(at)), times?));
+        let (mut zones, mut files) = (Vec::new(), Vec::new());
+        for (file, own) in &bounds.0 {
+            let (_, all) = files.push_mut((*file, None));
+            for Zone { rows, bounds } in own {
+                let times = reach.times(values_at(*bounds, column.data_type())?);
+                let bounds = times.ok().and_then(|it| Times::of(&it)).unwrap_or(Times::ALL);
+                bounds.add_to(all);
+                zones.push(Zone { rows: *rows, bounds });
+            }
+        }
         Ok(Self {
             number: NUMBERS.fetch_add(1, Relaxed),
             shape: shape.clone(),
             fields: shape.fields()?,
             sides: Sides { witness: None, ..sides.clone() },
             cuts: zones::cuts(&zones, sides.period_rows()),
-            files: files.into_iter().filter_map(file).collect(),
-            zones,
+            files,
             _bounds: bounds,
             reach,
             reads: Mutex::default(),
@@ -109,8 +109,11 @@ impl Periods {
     /// Of the files that probes at these times could match.
     pub fn digest(&self, Times(first, last): Times) -> u128 {
         let reached = Times(if self.shape.as_of.is_some() { i64::MIN } else { first }, last);
-        let files = self.files.iter().filter(|it| it.1.overlaps(reached));
-        files.map(|it| it.0).fold(0, u128::wrapping_add)
+        self.files_at(reached).map(|at| self.files[at].0).fold(0, u128::wrapping_add)
+    }
+
+    fn files_at(&self, times: Times) -> impl Iterator<Item = usize> {
+        self.files.iter().positions(move |it| it.1.is_some_and(|own| own.overlaps(times)))
     }
 
     pub fn find(self: &Arc<Self>, probed: &[ArrayRef]) -> Result<Matches> {
@@ -212,8 +215,7 @@ impl Periods {
 
     fn during(&self, periods: std::ops::Range<usize>) -> Result<Shape> {
         let times = self.times_in(periods);
-        let files = self.zones.iter().filter(|it| it.bounds.overlaps(times)).map(|it| it.file);
-        self.reach.only(&self.shape, times, files.dedup().collect())
+        self.reach.only(&self.shape, times, self.files_at(times).collect())
     }
 
     /// None if it does not fit in memory.

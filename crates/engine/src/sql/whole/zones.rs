@@ -1,18 +1,23 @@
 //! Which times lie where in a table, and how to cut them into periods that are each cheap to read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, UInt32Array};
-use arrow::compute::take;
+use arrow::array::ArrayRef;
 use arrow::datatypes::{FieldRef, Schema};
 use futures::{StreamExt, TryStreamExt, stream};
-use itertools::{Itertools, MinMaxResult};
+use itertools::Itertools;
 use parking_lot::Mutex;
+use parquet::file::metadata::RowGroupMetaData;
+use rebundle_model::{BundleId, layout};
+use serde::{Deserialize, Serialize};
 
 use super::keys::{Times, ordinals};
 use super::table::{Subset, WholeTable};
+use super::witness::fingerprint;
+use crate::sealed::Sealed;
 use crate::sql::{Pushdown, prune};
+use crate::task::Stores;
 use crate::{Fault, Route};
 
 const FILES_AT_ONCE: usize = 32;
@@ -21,29 +26,49 @@ const READS_PER_GROUP: f64 = 4.0;
 /// The index of a period with more might not fit on disk.
 const MAX_PERIOD_ROWS: f64 = 8e6;
 
-/// Of one column, in each zone that has any value.
-pub struct Bounds(pub Vec<Zone<ArrayRef>>);
+/// Of one column: each file's fingerprint, and its zones that have any value.
+pub struct Bounds(pub Vec<(u128, Vec<Zone>)>);
 
 /// Some rows of a file, with their least and greatest value.
-pub struct Zone<T = Times> {
-    pub file: usize,
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Zone {
     pub rows: u64,
-    pub bounds: T,
+    pub bounds: Times,
 }
 
 impl Bounds {
-    pub async fn of(table: &WholeTable, column: &FieldRef) -> Result<Self, Fault> {
-        let each = stream::iter(0..table.files().count()).map(|at| of_groups(table, at, column));
-        let (found, mut all): (Vec<_>, _) =
-            (each.buffered(FILES_AT_ONCE).try_collect().await?, Vec::new());
-        for (file, zones) in found.into_iter().enumerate() {
-            match zones {
-                Some(zones) => all.extend(zones),
-                None => all.extend(of_rows(table, file, column).await?),
-            }
+    /// They are kept beside the table, so that each file's are read once for all slots and versions.
+    pub async fn of(table: &WholeTable, column: &FieldRef, stores: &Stores) -> Result<Self, Fault> {
+        let (pin, io) = (&table.version.pin, &stores.io);
+        let path = layout::memo(pin.id, BundleId(0), fingerprint(column.name()) as u64);
+        let kept = Arc::new(Sealed::new(&stores.data()?, path, &(column.name(), &pin.columns)));
+        let reader = Arc::clone(&kept);
+        let found = io.spawn(async move { reader.get().await }).await.ok().flatten();
+        let found: Option<Vec<(u128, Vec<Zone>)>> =
+            found.and_then(|it| rmp_serde::from_slice(&it).ok());
+        let mut known: HashMap<_, _> = found.into_iter().flatten().collect();
+        let files = table.files().map(fingerprint).collect_vec();
+        let new = files.iter().positions(|it| !known.contains_key(it)).collect_vec();
+        let each = stream::iter(new.clone()).map(|at| of_groups(table, at, column));
+        let found: Vec<_> = each.buffered(FILES_AT_ONCE).try_collect().await?;
+        for (&at, zones) in new.iter().zip(found) {
+            let zones = match zones {
+                Some(zones) => zones,
+                None => of_rows(table, at, column).await?,
+            };
+            known.insert(files[at], zones);
+        }
+        let all = files.into_iter().map(|it| (it, known[&it].clone())).collect_vec();
+        if !new.is_empty() {
+            let bytes = rmp_serde::to_vec(&all).expect("a vector takes any bytes");
+            _ = io.spawn(async move { kept.put(bytes).await }).await;
         }
         Ok(Self(all))
     }
+}
+
+fn times(values: &ArrayRef) -> Option<Times> {
+    Times::of(&ordinals(values, false).ok()?)
 }
 
 /// None if the footer does not say.
@@ -51,12 +76,13 @@ async fn of_groups(
     table: &WholeTable,
     file: usize,
     column: &FieldRef,
-) -> Result<Option<Vec<Zone<ArrayRef>>>, Fault> {
+) -> Result<Option<Vec<Zone>>, Fault> {
     let (all, column) = (Arc::new(Mutex::new(Vec::new())), Arc::clone(column));
     let seen = Arc::clone(&all);
-    let visit = move |group: &parquet::file::metadata::RowGroupMetaData| {
+    let visit = move |group: &RowGroupMetaData| {
         let bounds = prune::bounds(group, &column).filter(|it| it.null_count() == 0);
-        seen.lock().push(bounds.map(|bounds| Zone { file, rows: group.num_rows() as u64, bounds }));
+        let rows = group.num_rows() as u64;
+        seen.lock().push(bounds.as_ref().and_then(times).map(|bounds| Zone { rows, bounds }));
     };
     table.visit_groups(file, visit).await?;
     let zones: Option<Vec<_>> = all.lock().drain(..).collect();
@@ -64,35 +90,25 @@ async fn of_groups(
     Ok(zones.filter(|all| all.iter().map(|it| it.rows).sum::<u64>() == rows))
 }
 
-/// A zone for each batch, which stands for a row group.
-async fn of_rows(
-    table: &WholeTable,
-    file: usize,
-    column: &FieldRef,
-) -> Result<Vec<Zone<ArrayRef>>, Fault> {
+/// One zone for all, since no part of such a file can be skipped.
+async fn of_rows(table: &WholeTable, file: usize, column: &FieldRef) -> Result<Vec<Zone>, Fault> {
     let subset = Some(Subset { files: [file].into(), rows: Pushdown::default() });
     let schema = Arc::new(Schema::new([Arc::clone(column)]));
     let route = Route { source: 0, schema, pushdown: Pushdown::default() };
-    let (mut batches, mut all) =
-        (WholeTable { subset, ..table.clone() }.input(route).open(), Vec::new());
+    let (mut batches, mut all) = (WholeTable { subset, ..table.clone() }.input(route).open(), None);
     while let Some(batch) = batches.try_next().await? {
-        let times = ordinals(batch.column(0), false)?;
-        let places = match times.iter().zip(0..).filter_map(|(it, at)| Some((it?, at))).minmax() {
-            MinMaxResult::NoElements => continue,
-            MinMaxResult::OneElement(it) => [it.1; 2],
-            MinMaxResult::MinMax(least, greatest) => [least.1, greatest.1],
-        };
-        let bounds = take(batch.column(0), &UInt32Array::from_iter_values(places), None)?;
-        all.push(Zone { file, rows: batch.num_rows() as u64, bounds });
+        Times::of(&ordinals(batch.column(0), false)?)
+            .into_iter()
+            .for_each(|it| it.add_to(&mut all));
     }
-    Ok(all)
+    Ok(Vec::from_iter(all.map(|bounds| Zone { rows: table.file(file).rows, bounds })))
 }
 
 /// The first time of each period but the first. Each has about so many `rows`, or more where its zones are wide.
 pub fn cuts(zones: &[Zone], rows: usize) -> Vec<i64> {
     // From each time on: how many more rows each instant has, and how many more are read for it.
     let mut changes = BTreeMap::<i128, (f64, f64)>::new();
-    for Zone { rows, bounds: Times(first, last), .. } in zones {
+    for Zone { rows, bounds: Times(first, last) } in zones {
         let (start, end, rows) = (i128::from(*first), i128::from(*last) + 1, *rows as f64);
         for (time, sign) in [(start, 1.0), (end, -1.0)] {
             let change = changes.entry(time).or_default();
@@ -121,7 +137,7 @@ mod tests {
     use super::*;
 
     fn cut(zones: &[(i64, i64, u64)]) -> Vec<i64> {
-        let zone = |&(first, last, rows)| Zone { file: 0, rows, bounds: Times(first, last) };
+        let zone = |&(first, last, rows)| Zone { rows, bounds: Times(first, last) };
         cuts(&zones.iter().map(zone).collect_vec(), 100)
     }
 
