@@ -100,3 +100,8 @@ A missing bundle shows as a gap, but a missing shard shows as nothing. So the ru
 The first pattern matcher was `globset`. It turned on a feature of `aho-corasick`, and so rebuilt Arrow and DataFusion for one small function. `glob` was in the tree already (c15a997).
 
 The layout tests were written with `decode_event(...).value`, the way the function reads. DataFusion refuses a bare field name after a call, and no earlier test had tried it, since all of them decoded in a subquery. The parser now quotes the name (ac6aeb3).
+
+## A lookup's copies, in one pass
+
+The search for a row that two files have held 3 million hashes, and read every file again for each such share: 3.8, 7.6 and 15.2 million prices took 3.1, 8.2 and 20.8 s. Comparing only files whose bounds overlap would
+mend daily files, and leave shards in random order quadratic. So each row's hash is now written once, 16 bytes with its file, to shares on scratch disk, and each share is sorted.

@@ -3,6 +3,8 @@
 Ten of 24 ordinary models join a token list, a factory's pools or prices, and all ten were refused. The code is
 `crates/engine/src/sql/whole`. They are now right against DuckDB, on a new seed and under the standard faults.
 
+Sides that fit have since moved to memory, and prices are [read by the period](flat-lookups.md).
+
 ## Where the other side lives
 
 Five million tokens with a symbol take about 210 MB as tight Arrow columns with a hash table. A slot of 512 MiB has 138 MB for

@@ -1,16 +1,18 @@
 //! Rows of a side in memory: a hash table of their keys, and dense columns in the order of key and time.
 
+use std::cell::LazyCell;
 use std::iter::{repeat_n, zip};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, new_empty_array};
-use arrow::compute::{LexicographicalComparator, SortColumn, SortOptions, cast, concat};
+use arrow::compute::{LexicographicalComparator, SortColumn, SortOptions, concat};
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
 use itertools::Itertools;
+use rebundle_abi::dense::cast_layout;
 use rebundle_columnar::dense_type;
 use rebundle_kernels::{NULL, take};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -136,7 +138,7 @@ impl Builder {
         self.keys.add(&keys, &mut self.numbers);
         self.times.extend(times.iter().flat_map(|it| it.values()));
         let values: Vec<_> =
-            zip(values, &self.layout.values).map(|(it, ty)| cast(it, ty)).try_collect()?;
+            zip(values, &self.layout.values).map(|(it, ty)| cast_layout(it, ty)).try_collect()?;
         self.add_values(values);
         Ok(())
     }
@@ -175,35 +177,21 @@ impl Builder {
         let mut values: Vec<_> = values.into_iter().map(whole).try_collect()?;
         let mut starts = None;
         if numbers.len() > keys.len() {
-            let (all, mut rows) = by_key(&numbers, keys.len());
-            let ties = matches!(layout.time, Some(Time::AsOf { .. })).then(|| ties(&values));
-            let (ties, mut kept) = (ties.transpose()?, Vec::with_capacity(rows.len()));
-            let time = |row: &u32| times.get(*row as usize);
-            let starts = starts.insert(vec![0]);
-            for (&start, &end) in all.iter().tuple_windows() {
-                let own = &mut rows[start as usize..end as usize];
-                if !own.is_sorted_by_key(time) {
-                    own.sort_by_key(time);
+            let is_as_of = matches!(layout.time, Some(Time::AsOf { .. }));
+            let ties = LazyCell::new(|| ties(&values));
+            // Of several rows with one time, every slot must keep the same.
+            let wins =
+                |row: u32, over: u32| is_as_of && ties.compare(row as usize, over as usize).is_lt();
+            let order = match only_latest {
+                true => Order::of_latest(&numbers, &times, keys.len(), wins),
+                false if layout.is_distinct => {
+                    Order::of(&numbers, &times, keys.len()).distinct(wins)
                 }
-                let each = own.chunk_by(|a, b| time(a) == time(b));
-                // Of several rows with one time, every slot must keep the same.
-                let first = |equal: &[u32]| match &ties {
-                    Some(ties) => {
-                        equal.iter().copied().min_by(|a, b| ties.compare(*a as usize, *b as usize))
-                    }
-                    None => equal.first().copied(),
-                };
-                match (only_latest, layout.is_distinct) {
-                    (true, _) => kept.extend(each.last().and_then(first)),
-                    (false, true) => kept.extend(each.filter_map(first)),
-                    (false, false) => kept.extend_from_slice(own),
-                }
-                starts.push(kept.len() as u32);
-            }
-            values = take(&values, &kept)?;
-            if layout.time.is_some() {
-                times = kept.iter().map(|row| times[*row as usize]).collect();
-            }
+                false => Order::of(&numbers, &times, keys.len()),
+            };
+            drop(ties);
+            (values, times, starts) =
+                (take(&values, &order.rows)?, order.times, Some(order.starts));
         }
         times.shrink_to_fit();
         let starts = starts.filter(|_| values[0].len() > keys.len());
@@ -215,22 +203,86 @@ impl Builder {
     }
 }
 
-/// The rows of key `n` are `rows[starts[n]..starts[n + 1]]`, in order. Gives `(starts, rows)`.
-fn by_key(numbers: &[u32], keys: usize) -> (Vec<u32>, Vec<u32>) {
-    let (mut starts, mut rows) = (vec![0; keys + 1], vec![0; numbers.len()]);
-    numbers.iter().for_each(|it| starts[*it as usize] += 1);
-    (1..starts.len()).for_each(|at| starts[at] += starts[at - 1]);
-    for (row, number) in numbers.iter().enumerate().rev() {
-        starts[*number as usize] -= 1;
-        rows[starts[*number as usize] as usize] = row as u32;
-    }
-    (starts, rows)
+/// Rows by key and time. Those of key `n` are `rows[starts[n]..starts[n + 1]]`.
+struct Order {
+    starts: Vec<u32>,
+    rows: Vec<u32>,
+    /// Of each of those, if they have any.
+    times: Vec<i64>,
 }
 
-fn ties(values: &[ArrayRef]) -> Result<LexicographicalComparator> {
+impl Order {
+    /// Takes the number of each row's key.
+    fn of(numbers: &[u32], times: &[i64], keys: usize) -> Self {
+        let mut starts = vec![0; keys + 1];
+        numbers.iter().for_each(|it| starts[*it as usize] += 1);
+        (1..starts.len()).for_each(|at| starts[at] += starts[at - 1]);
+        let mut rows = vec![0; numbers.len()];
+        for (row, number) in numbers.iter().enumerate().rev() {
+            starts[*number as usize] -= 1;
+            rows[starts[*number as usize] as usize] = row as u32;
+        }
+        if times.is_empty() {
+            return Self { starts, rows, times: Vec::new() };
+        }
+        let mut sorted = Vec::from_iter(rows.iter().map(|row| times[*row as usize]));
+        for own in starts.windows(2).map(|it| it[0] as usize..it[1] as usize) {
+            if !sorted[own.clone()].is_sorted() {
+                rows[own.clone()].sort_by_key(|row| times[*row as usize]);
+                sorted[own].sort_unstable();
+            }
+        }
+        Self { starts, rows, times: sorted }
+    }
+
+    /// With the one row of each key and time that `wins` over the others.
+    fn distinct(mut self, wins: impl Fn(u32, u32) -> bool) -> Self {
+        let (Self { starts, rows, times }, mut from, mut kept) = (&mut self, 0, 0);
+        for end in &mut starts[1..] {
+            let first = kept;
+            for at in from..*end as usize {
+                if kept > first && times.get(at) == times.get(kept - 1) {
+                    if wins(rows[at], rows[kept - 1]) {
+                        rows[kept - 1] = rows[at];
+                    }
+                    continue;
+                }
+                rows[kept] = rows[at];
+                if let Some(&time) = times.get(at) {
+                    times[kept] = time;
+                }
+                kept += 1;
+            }
+            (from, *end) = (*end as usize, kept as u32);
+        }
+        rows.truncate(kept);
+        times.truncate(kept);
+        self
+    }
+
+    /// With just the latest row of each key.
+    fn of_latest(
+        numbers: &[u32],
+        times: &[i64],
+        keys: usize,
+        wins: impl Fn(u32, u32) -> bool,
+    ) -> Self {
+        let mut latest = vec![(i64::MIN, NULL); keys];
+        for (row, (number, &time)) in (0..).zip(zip(numbers, times)) {
+            let best = &mut latest[*number as usize];
+            if time > best.0 || time == best.0 && (best.1 == NULL || wins(row, best.1)) {
+                *best = (time, row);
+            }
+        }
+        let (times, rows) = latest.into_iter().unzip();
+        Self { starts: (0..=keys as u32).collect(), rows, times }
+    }
+}
+
+fn ties(values: &[ArrayRef]) -> LexicographicalComparator {
     let options = Some(SortOptions { descending: false, nulls_first: false });
     let columns = values.iter().map(|it| SortColumn { values: Arc::clone(it), options });
-    Ok(LexicographicalComparator::try_new(&columns.collect_vec())?)
+    LexicographicalComparator::try_new(&columns.collect_vec()).expect("they are plain values")
 }
 
 impl Flat {
@@ -253,11 +305,15 @@ impl Flat {
         (most <= 1, heaviest)
     }
 
-    /// With the digests that it may come to have.
+    /// Without any digests, which take 8 bytes a row.
     pub fn memory(&self) -> usize {
         let values = self.values.iter().map(|it| it.get_array_memory_size()).sum::<usize>();
         let starts = self.starts.as_deref().map_or(0, size_of_val);
-        self.keys.memory() + starts + 8 * (self.times.len() + self.values[0].len()) + values
+        self.keys.memory() + starts + 8 * self.times.len() + values
+    }
+
+    pub fn rows(&self) -> usize {
+        self.values[0].len()
     }
 
     /// To add more rows to a copy of these.
@@ -328,8 +384,13 @@ impl Flat {
     /// Of all rows that a key with one of these `hashes` could match at these `times`.
     pub fn digest(&self, hashes: impl Iterator<Item = u32>, times: Option<Times>) -> u128 {
         let (digests, times) = (self.digests(), times.unwrap_or(Times::ALL));
-        let numbers = hashes.flat_map(|it| self.keys.with_hash(it));
-        numbers.flat_map(|it| &digests[self.rows_at(it, times)]).map(|it| u128::from(*it)).sum()
+        // The loads of one pass overlap.
+        let mut numbers = Vec::new();
+        hashes.for_each(|it| numbers.extend(self.keys.with_hash(it)));
+        let sum = |number| {
+            digests[self.rows_at(number, times)].iter().map(|it| u128::from(*it)).sum::<u128>()
+        };
+        numbers.into_iter().map(sum).sum()
     }
 
     pub fn digest_of_all(&self) -> u128 {

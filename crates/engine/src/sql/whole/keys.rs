@@ -9,7 +9,8 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type, UInt64Type};
 use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::error::Result;
-use rebundle_kernels::NULL;
+use rebundle_abi::dense::cast_layout;
+use rebundle_kernels::{NULL, same};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -58,12 +59,12 @@ pub fn values_at(Times(first, last): Times, ty: &DataType) -> Result<ArrayRef> {
     })
 }
 
-/// None where a key is its own bytes.
-pub struct KeyCodec(Option<RowConverter>);
+/// None where a key is its own bytes. It takes bytes and text in any layout.
+pub struct KeyCodec(Option<(RowConverter, Vec<DataType>)>);
 
 pub struct Keys {
     bytes: Bytes,
-    /// The same in every slot and release, since memos keep them.
+    /// The same in every slot and release, since memos keep them. None is zero.
     pub hashes: Vec<u32>,
     /// Those that equal no other.
     nulls: Option<NullBuffer>,
@@ -86,16 +87,27 @@ impl KeyCodec {
             _ => false,
         };
         let fields = types.iter().cloned().map(SortField::new).collect();
-        Ok(Self((!is_plain).then(|| RowConverter::new(fields)).transpose()?))
+        Ok(Self(
+            (!is_plain)
+                .then(|| RowConverter::new(fields))
+                .transpose()?
+                .map(|it| (it, types.to_vec())),
+        ))
     }
 
     pub fn encode(&self, columns: &[ArrayRef], rows: usize) -> Result<Keys> {
         let (bytes, nulls) = match (&self.0, columns) {
-            (Some(converter), _) => (Bytes::Rows(converter.convert_columns(columns)?), None),
+            (Some((converter, types)), _) => {
+                let columns = zip(columns, types).map(|(it, ty)| cast_layout(it, ty));
+                (
+                    Bytes::Rows(converter.convert_columns(&columns.collect::<Result<Vec<_>>>()?)?),
+                    None,
+                )
+            }
             (None, [only]) => (Bytes::of(only), only.nulls().cloned()),
             (None, _) => (Bytes::Even(Buffer::default(), 0), None),
         };
-        let hashes = (0..rows).map(|row| (xxh3_64(bytes.at(row)) >> 32) as u32).collect();
+        let hashes = (0..rows).map(|row| (xxh3_64(bytes.at(row)) >> 32).max(1) as u32).collect();
         Ok(Keys { bytes, hashes, nulls })
     }
 }
@@ -107,6 +119,9 @@ impl Bytes {
             DataType::Utf8View => Self::Views(column.as_string_view().clone().to_binary_view()),
             DataType::Binary => Self::Dense(column.as_binary().clone()),
             DataType::Utf8 => Self::Dense(column.as_string::<i32>().clone().into()),
+            DataType::FixedSizeBinary(width) => {
+                Self::Even(column.as_fixed_size_binary().values().clone(), *width as usize)
+            }
             other => {
                 let width = other.primitive_width().expect("any other key is converted");
                 let data = column.to_data();
@@ -124,6 +139,12 @@ impl Bytes {
             Self::Rows(rows) => rows.row(row).data(),
         }
     }
+}
+
+/// Among so many `slots`. It rises with the hash, so one table's hashes are found in another in one sweep.
+#[inline(always)]
+pub fn home(hash: u32, slots: usize) -> usize {
+    ((u64::from(hash) * slots as u64) >> 32) as usize
 }
 
 /// Numbers keys in the order in which they first come.
@@ -182,11 +203,12 @@ impl KeySet {
 
     /// The number of each, or [`NULL`].
     pub fn find(&self, keys: &Keys) -> Vec<u32> {
-        // Loads that wait for no comparison overlap, which brings the slots into the cache.
-        let mut numbers = Vec::from_iter(keys.hashes.iter().map(|it| self.slots[self.home(*it)].1));
-        for (row, (number, &hash)) in zip(&mut numbers, &keys.hashes).enumerate() {
-            if *number != NULL {
-                *number = self.slots[self.slot(hash, keys.bytes.at(row))].1;
+        // Within a pass no load waits for another, so their misses of the cache overlap.
+        let first = |&hash: &u32| self.with_hash(hash).next().unwrap_or(NULL);
+        let mut numbers = Vec::from_iter(keys.hashes.iter().map(first));
+        for (row, number) in numbers.iter_mut().enumerate().filter(|it| *it.1 != NULL) {
+            if !same(self.key(*number), keys.bytes.at(row)) {
+                *number = self.slots[self.slot(keys.hashes[row], keys.bytes.at(row))].1;
             }
         }
         if let Some(nulls) = &keys.nulls {
@@ -196,14 +218,23 @@ impl KeySet {
     }
 
     /// The numbers of all keys with this `hash`.
+    #[inline(always)]
     pub fn with_hash(&self, hash: u32) -> impl Iterator<Item = u32> {
-        let slots = self.slots[self.home(hash)..].iter().chain(&self.slots);
-        slots.take_while(|it| it.1 != NULL).filter(move |it| it.0 == hash).map(|it| it.1)
+        let mut slot = self.home(hash);
+        std::iter::from_fn(move || {
+            loop {
+                let (its, number) = self.slots[slot];
+                slot = (slot + 1) & (self.slots.len() - 1);
+                if its == hash || number == NULL {
+                    return Some(number).filter(|it| *it != NULL);
+                }
+            }
+        })
     }
 
     #[inline(always)]
     fn home(&self, hash: u32) -> usize {
-        hash as usize & (self.slots.len() - 1)
+        home(hash, self.slots.len())
     }
 
     /// The one that has this `key`, or would get it.
@@ -212,7 +243,7 @@ impl KeySet {
         let mut slot = self.home(hash);
         loop {
             let (its, number) = self.slots[slot];
-            if number == NULL || its == hash && self.key(number) == key {
+            if number == NULL || its == hash && same(self.key(number), key) {
                 return slot;
             }
             slot = (slot + 1) & (self.slots.len() - 1);

@@ -22,6 +22,7 @@ mod reach;
 mod shared;
 mod side;
 mod sought;
+mod streak;
 mod table;
 mod witness;
 mod zones;
@@ -289,9 +290,9 @@ impl Sides {
         }
     }
 
-    /// About so many rows of a side make a period. A slot then has room for several.
-    fn period_rows(&self) -> usize {
-        (self.memory() / 512).min(1 << 20)
+    /// Of a side that is read by the period, at most about so many are read at once. A slot has room for several.
+    fn part_rows(&self) -> u64 {
+        (self.memory() as u64 / 256).min(1 << 21)
     }
 
     /// The parent of `plan` uses only the `wanted` columns.

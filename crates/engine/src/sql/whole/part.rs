@@ -20,7 +20,7 @@ pub enum Part {
 /// It counts against the operators' memory.
 pub struct Charged {
     pub flat: Flat,
-    _memory: MemoryReservation,
+    memory: MemoryReservation,
 }
 
 /// Which rows of a side a [`Flat`] is to have.
@@ -46,10 +46,10 @@ impl Charged {
                 Keep::Latest(Some(earlier)) => earlier.reopen(),
                 Keep::Latest(None) | Keep::All => Builder::new(&layout),
             };
-            let mut batches = sides.run_alone(shape.rows()?, frugal).await?;
+            let mut batches = sides.run_dense(shape.rows()?, frugal).await?;
             while let Some(batch) = batches.try_next().await? {
                 rows.add(&batch)?;
-                let is_due = rows.memory() > room / 4 && rows.rows() > 2 * rows.keys();
+                let is_due = rows.memory() > room / 8 && rows.rows() > 2 * rows.keys();
                 if is_due && matches!(keep, Keep::Latest(_)) {
                     rows = rows.latest()?.reopen();
                 }
@@ -65,8 +65,9 @@ impl Charged {
             outcome => outcome,
         };
         Ok(flat?.filter(|it| it.heaviest <= MAX_KEY_BYTES).map(|flat| {
-            memory.resize(flat.memory());
-            Self { flat, _memory: memory }
+            memory
+                .resize(flat.memory() + if sides.witness.is_some() { 8 * flat.rows() } else { 0 });
+            Self { flat, memory }
         }))
     }
 }
@@ -114,7 +115,7 @@ impl Part {
 
     pub fn memory(&self) -> usize {
         match self {
-            Self::Flat(it) => it.flat.memory(),
+            Self::Flat(it) => it.memory.size(),
             Self::Indexed(it) => it.memory(),
         }
     }

@@ -13,8 +13,10 @@ use rebundle_sql::any_node;
 
 use super::table::WholeTable;
 use super::{Sides, Whole};
+use crate::sql::function::Executor;
 use crate::sql::leaf::Routes;
 use crate::sql::operators::{Operators, Steady, minds_order};
+use crate::sql::pipeline::Pipeline;
 use crate::sql::table::SourceTable;
 use crate::{Batches, Call, Fault};
 
@@ -56,6 +58,26 @@ impl Sides {
         self.run(side, &call).await
     }
 
+    /// Its bytes and text may come in any layout.
+    pub(super) async fn run_dense(
+        &self,
+        side: LogicalPlan,
+        frugal: bool,
+    ) -> Result<Batches, Fault> {
+        let (plan, scans) = as_sources(side.clone(), 0)?;
+        if !Pipeline::is_all_of(&plan) {
+            return self.run_alone(side, frugal).await;
+        }
+        let mut routes = Routes::default();
+        let leaves = Executor::compile(&plan, &self.session, Splitting::Never, &mut routes).await?;
+        let inputs = routes.finish().into_iter().map(|route| scans[route.source].input(route));
+        Ok(leaves.call(Call::alone(
+            inputs.collect(),
+            scans.iter().map(WholeTable::rows).collect(),
+            frugal,
+        )))
+    }
+
     async fn run(&self, plan: LogicalPlan, call: &Call) -> Result<Batches, Fault> {
         let (own, frugal) = (call.inputs.len(), call.frugal || needs_steadying(&plan));
         let (operators, routes, scans) = self.compile(plan, own).await?;
@@ -67,7 +89,6 @@ impl Sides {
         Ok(operators.execute(call).await?.err_into().boxed())
     }
 
-    /// Each scan of a whole table becomes one more source, after the function's `own`.
     async fn compile(
         &self,
         mut plan: LogicalPlan,
@@ -82,28 +103,33 @@ impl Sides {
                 })?
                 .data;
         }
-        let mut scans = Vec::new();
-        let as_source = |node: LogicalPlan| {
-            let (Some(table), LogicalPlan::TableScan(scan)) = (WholeTable::of(&node), &node) else {
-                return Ok(Transformed::no(node));
-            };
-            let (index, name) = (own + scans.len(), &scan.table_name);
-            scans.push(table);
-            Ok(Transformed::yes(LogicalPlan::TableScan(TableScan {
-                table_name: TableReference::bare(format!("{name} {index}")),
-                source: provider_as_source(Arc::new(SourceTable::new(
-                    index,
-                    scan.source.schema(),
-                    "",
-                ))),
-                ..scan.clone()
-            })))
-        };
-        let plan = plan.transform_up_with_subqueries(as_source).data()?;
+        let (plan, scans) = as_sources(plan, own)?;
         let mut routes = Routes::after(own);
         let operators = Operators::compile(plan, &session, Splitting::Never, &mut routes).await?;
         Ok((operators, routes, scans))
     }
+}
+
+/// Each scan of a whole table becomes one more source, after the function's `own`.
+fn as_sources(
+    plan: LogicalPlan,
+    own: usize,
+) -> datafusion::error::Result<(LogicalPlan, Vec<WholeTable>)> {
+    let mut scans = Vec::new();
+    let as_source = |node: LogicalPlan| {
+        let (Some(table), LogicalPlan::TableScan(scan)) = (WholeTable::of(&node), &node) else {
+            return Ok(Transformed::no(node));
+        };
+        let (index, name) = (own + scans.len(), &scan.table_name);
+        scans.push(table);
+        Ok(Transformed::yes(LogicalPlan::TableScan(TableScan {
+            table_name: TableReference::bare(format!("{name} {index}")),
+            source: provider_as_source(Arc::new(SourceTable::new(index, scan.source.schema(), ""))),
+            ..scan.clone()
+        })))
+    };
+    let plan = plan.transform_up_with_subqueries(as_source).data()?;
+    Ok((plan, scans))
 }
 
 /// Whether rows that must be the same each time that they are computed could differ.

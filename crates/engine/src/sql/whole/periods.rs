@@ -6,11 +6,12 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::iter::zip;
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, Int64Array, UInt32Array};
+use arrow::array::{Array, ArrayRef, Int64Array, UInt32Array};
 use arrow::compute::take_arrays;
 use arrow::datatypes::Fields;
 use datafusion::error::Result;
@@ -23,14 +24,18 @@ use super::part::{Charged, Keep, Part};
 use super::probe::LIGHT_BYTES;
 use super::reach::Reach;
 use super::side::Shape;
+use super::streak::Streak;
 use super::table::WholeTable;
-use super::zones::{self, Bounds, Zone};
+use super::zones::{self, Bounds, Cut, Zone};
 use super::{Sides, Unbound};
 use crate::Fault;
 use crate::blocking::wait_for;
 
-/// An index on disk costs about as much as this many readings. It is kept longer, as scattered times need.
+/// An index on disk costs about as much as this many readings. It is kept longer, as probes need whose times
+/// are scattered over many parts.
 const READS_BEFORE_DISK: u32 = 8;
+/// A shorter period wastes less at a bundle's ends.
+const PERIODS_IN_PART: u64 = 64;
 /// Openings are kept at so many places along the table, for a task that comes from earlier blocks.
 const MILESTONES: usize = 32;
 
@@ -44,16 +49,24 @@ pub struct Periods {
     sides: Sides,
     /// For other sides to share.
     _bounds: Arc<Bounds>,
-    /// The first time of each period but the first.
-    cuts: Vec<i64>,
+    cuts: Vec<Cut>,
+    streak: Mutex<Streak>,
     /// Each file's fingerprint, and its times if it has any.
     files: Vec<(u128, Option<Times>)>,
-    /// How often each period has been read.
-    reads: Mutex<HashMap<usize, u32>>,
+    /// How often parts have been read for such probes, by the multiple of a part's rows at which they began.
+    reads: Mutex<HashMap<u64, u32>>,
     /// By their periods.
     openings: Mutex<BTreeMap<usize, Arc<Charged>>>,
     /// The whole side, once it has too many keys for an opening.
     all: OnceLock<Arc<Part>>,
+}
+
+/// Some periods in a row.
+struct Loaded {
+    periods: Range<usize>,
+    /// If they need one.
+    opening: Option<Arc<Charged>>,
+    part: Arc<Part>,
 }
 
 /// Some probes: their places among all, and their columns.
@@ -82,7 +95,8 @@ impl Periods {
             shape: shape.clone(),
             fields: shape.fields()?,
             sides: Sides { witness: None, ..sides.clone() },
-            cuts: zones::cuts(&zones, sides.period_rows()),
+            cuts: zones::cuts(&zones, sides.part_rows() / PERIODS_IN_PART),
+            streak: Mutex::default(),
             files,
             _bounds: bounds,
             reach,
@@ -118,8 +132,8 @@ impl Periods {
 
     pub fn find(self: &Arc<Self>, probed: &[ArrayRef]) -> Result<Matches> {
         let (count, mut found) = (probed[0].len(), Vec::new());
-        for (period, (places, own)) in self.by_period(probed)? {
-            let (opening, part) = self.load(period)?;
+        for each in self.by_part(probed)? {
+            let (Loaded { opening, part, .. }, (places, own)) = each?;
             let matches = part.find(&own)?;
             if let Some(opening) = opening {
                 let lacking = (0..).zip(matches.each()).filter(|it| it.1.is_empty()).map(|it| it.0);
@@ -136,8 +150,8 @@ impl Periods {
 
     pub fn weights(self: &Arc<Self>, probed: &[ArrayRef]) -> Result<Vec<u64>> {
         let mut all = vec![0; probed[0].len()];
-        for (period, (places, own)) in self.by_period(probed)? {
-            let (opening, part) = self.load(period)?;
+        for each in self.by_part(probed)? {
+            let (Loaded { opening, part, .. }, (places, own)) = each?;
             let earlier = opening.map_or(0, |it| it.flat.heaviest) as u64;
             let weights = match part.heaviest() {
                 light @ ..=LIGHT_BYTES => vec![light as u64; places.len()],
@@ -149,56 +163,77 @@ impl Periods {
     }
 
     fn period_of(&self, time: i64) -> usize {
-        self.cuts.partition_point(|it| *it <= time)
+        self.cuts.partition_point(|it| it.time <= time)
     }
 
-    fn times_in(&self, periods: std::ops::Range<usize>) -> Times {
-        let first = periods.start.checked_sub(1).map_or(i64::MIN, |it| self.cuts[it]);
-        Times(first, self.cuts.get(periods.end - 1).map_or(i64::MAX, |it| it - 1))
+    fn times_in(&self, periods: Range<usize>) -> Times {
+        let first = periods.start.checked_sub(1).map_or(i64::MIN, |it| self.cuts[it].time);
+        Times(first, self.cuts.get(periods.end - 1).map_or(i64::MAX, |it| it.time - 1))
     }
 
-    fn by_period(&self, probed: &[ArrayRef]) -> Result<Vec<(usize, Probes)>> {
+    /// Loads one part after another, each with its own probes. Those without a time are left out.
+    fn by_part(
+        self: &Arc<Self>,
+        probed: &[ArrayRef],
+    ) -> Result<impl Iterator<Item = Result<(Loaded, Probes)>>> {
         let times = self.times_of(probed)?;
-        let Some(Times(first, last)) = Times::of(&times) else { return Ok(Vec::new()) };
-        if self.period_of(first) == self.period_of(last) {
-            let places = (0..times.len() as u32).collect();
-            return Ok(vec![(self.period_of(first), (places, probed.to_vec()))]);
+        let mut left = Vec::from_iter(0..times.len() as u32);
+        if let Some(nulls) = times.nulls() {
+            left.retain(|it| nulls.is_valid(*it as usize));
         }
-        let mut places = BTreeMap::<_, Vec<_>>::new();
-        let each = zip(&times, 0..).filter_map(|(time, at)| Some((self.period_of(time?), at)));
-        for (period, run) in &each.chunk_by(|it| it.0) {
-            places.entry(period).or_default().extend(run.map(|it| it.1));
-        }
-        places.into_iter().map(|(period, it)| Ok((period, pick(probed, it)?))).collect()
+        Ok(std::iter::from_fn(move || {
+            let time = |place: &u32| times.values()[*place as usize];
+            let (first, last) = left.iter().map(time).minmax().into_option()?;
+            Some(self.load(self.period_of(first)..self.period_of(last) + 1).and_then(|loaded| {
+                let Times(_, until) = self.times_in(loaded.periods.clone());
+                let own = match last <= until {
+                    true => std::mem::take(&mut left),
+                    false => left.extract_if(.., |it| time(it) <= until).collect(),
+                };
+                let is_all = own.len() == times.len();
+                Ok((loaded, if is_all { (own, probed.to_vec()) } else { pick(probed, own)? }))
+            }))
+        }))
     }
 
-    /// Its opening, if it needs one, and its rows.
-    fn load(self: &Arc<Self>, period: usize) -> Result<(Option<Arc<Charged>>, Arc<Part>)> {
-        let (lookups, key) = (&self.sides.lookups, (self.number, period));
-        let mut opening = None;
-        if self.shape.as_of.is_some() && period > 0 && self.all.get().is_none() {
-            opening = self.openings.lock().get(&period).cloned();
+    /// It has at least the first of the periods that are `wanted`.
+    fn load(self: &Arc<Self>, wanted: Range<usize>) -> Result<Loaded> {
+        let (lookups, start, count) = (&self.sides.lookups, wanted.start, self.cuts.len() + 1);
+        if let Some(all) = self.all.get() {
+            return Ok(Loaded { periods: 0..count, opening: None, part: Arc::clone(all) });
+        }
+        let ahead = self.streak.lock().follow(wanted.clone());
+        let (periods, part) = match lookups.recall(self.number, start) {
+            Ok(kept) => kept,
+            Err(next) => {
+                let before = start.checked_sub(1).map_or(0, |it| self.cuts[it].rows_before);
+                let (most, room) = (self.sides.part_rows(), self.sides.memory() / 4);
+                let fitting = self.cuts.partition_point(|it| it.rows_before <= before + most);
+                let periods = start..ahead.min(next).min(fitting).max(start + 1);
+                let read = || {
+                    *self.reads.lock().entry(before / most).and_modify(|it| *it += 1).or_default()
+                };
+                let is_worn = wanted.end > fitting + 1 && read() >= READS_BEFORE_DISK;
+                let part =
+                    self.build(self.during(periods.clone())?, if is_worn { 0 } else { room })?;
+                lookups.keep((self.number, periods.clone()), &part, room);
+                (periods, part)
+            }
+        };
+        let (start, mut opening) = (periods.start, None);
+        if self.shape.as_of.is_some() && start > 0 {
+            opening = self.openings.lock().get(&start).cloned();
             if opening.is_none() {
                 let this = Arc::clone(self);
-                opening = wait_for(async move { this.open(period).await })?;
+                opening = wait_for(async move { this.open(start).await })?;
             }
             if opening.is_none() {
                 let all = self.build(self.shape.clone(), 0)?;
                 self.all.get_or_init(|| all);
+                return self.load(wanted);
             }
         }
-        if let Some(all) = self.all.get() {
-            return Ok((None, Arc::clone(all)));
-        }
-        if let Some(part) = lookups.recall(key) {
-            return Ok((opening, part));
-        }
-        let reads = *self.reads.lock().entry(period).and_modify(|it| *it += 1).or_default();
-        let room = self.sides.memory() / 4;
-        let own_room = if reads < READS_BEFORE_DISK { room } else { 0 };
-        let part = self.build(self.during(period..period + 1)?, own_room)?;
-        lookups.keep(key, &part, room);
-        Ok((opening, part))
+        Ok(Loaded { periods, opening, part })
     }
 
     fn build(&self, shape: Shape, room: usize) -> Result<Arc<Part>, Fault> {
@@ -213,7 +248,7 @@ impl Periods {
         }
     }
 
-    fn during(&self, periods: std::ops::Range<usize>) -> Result<Shape> {
+    fn during(&self, periods: Range<usize>) -> Result<Shape> {
         let times = self.times_in(periods);
         self.reach.only(&self.shape, times, self.files_at(times).collect())
     }

@@ -1,6 +1,7 @@
 //! What the runs in one slot share of the tables that they read whole.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
@@ -32,8 +33,8 @@ pub struct Lookups {
     kept: Mutex<VecDeque<(PartKey, Arc<Part>)>>,
 }
 
-/// A side's number, and a period's.
-type PartKey = (u64, usize);
+/// A side's number, and some of its periods.
+type PartKey = (u64, Range<usize>);
 
 /// Of what some run still holds.
 pub struct Registry<K, V>(Mutex<Vec<(K, Weak<V>)>>);
@@ -65,12 +66,21 @@ impl Lookups {
         }
     }
 
-    pub(super) fn recall(&self, key: PartKey) -> Option<Arc<Part>> {
+    /// The part that has this `period`, with all of its own. Otherwise the next period that any part has.
+    pub(super) fn recall(
+        &self,
+        side: u64,
+        period: usize,
+    ) -> Result<(Range<usize>, Arc<Part>), usize> {
         let mut kept = self.kept.lock();
-        let at = kept.iter().rposition(|it| it.0 == key)?;
-        let found = kept.remove(at)?;
+        let at =
+            kept.iter().rposition(|((its, periods), _)| *its == side && periods.contains(&period));
+        let Some(found) = at.and_then(|at| kept.remove(at)) else {
+            let starts = kept.iter().filter(|it| it.0.0 == side).map(|it| it.0.1.start);
+            return Err(starts.filter(|it| *it > period).min().unwrap_or(usize::MAX));
+        };
         kept.push_back(found.clone());
-        Some(found.1)
+        Ok((found.0.1, found.1))
     }
 
     /// Those that have been unused for longest go, until the rest fit in this `room`.

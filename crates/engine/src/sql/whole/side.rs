@@ -90,9 +90,9 @@ impl Rows {
         let reach =
             Reach::of(shape, &sides.session)?.filter(|it| it.other_rows() <= MAX_REREAD_ROWS);
         // Its other tables are read again for each period.
-        let period = sides.period_rows() as u64;
+        let part = sides.part_rows();
         let is_long =
-            |it: &Reach| rows > MAX_REREAD_ROWS || rows > 2 * period && it.other_rows() <= period;
+            |it: &Reach| rows > MAX_REREAD_ROWS || rows > part && it.other_rows() <= part / 4;
         let reach = match reach {
             Some(reach) if reach.is_time && is_long(&reach) => reach,
             reach => {

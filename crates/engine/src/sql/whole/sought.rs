@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use datafusion::common::{HashMap, HashSet};
+use datafusion::common::HashMap;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use serde::{Deserialize, Serialize};
 use serde_with::{Bytes, serde_as};
@@ -17,6 +17,7 @@ const MAX_BYTES: usize = 40 << 20;
 /// Memory is charged in such steps, and allocated in those.
 const CHARGE_STEP: usize = 16 << 10;
 const ALLOCATION_STEP: usize = 16;
+const FIRST_SLOTS: usize = 1 << 10;
 
 static CHARGED_IN_SLOT: AtomicUsize = AtomicUsize::new(0);
 
@@ -76,32 +77,58 @@ impl Drop for Charge {
 
 /// Of a side in memory. Misses are included.
 pub struct SoughtHashes {
-    /// None once there were too many.
-    hashes: Option<HashSet<u32>>,
+    /// A hash table, with zero in half of its slots at least. It has none once there were too many.
+    slots: Vec<u32>,
+    len: usize,
     times: Option<keys::Times>,
     charge: Charge,
 }
 
 impl SoughtHashes {
     pub fn new(pool: &Arc<dyn MemoryPool>, limit: usize) -> Self {
-        Self { hashes: Some(HashSet::new()), times: None, charge: Charge::new(pool, limit) }
+        Self { slots: vec![0; FIRST_SLOTS], len: 0, times: None, charge: Charge::new(pool, limit) }
     }
 
     pub fn add(&mut self, hashes: &[u32], times: Option<keys::Times>) {
         times.into_iter().for_each(|it| it.add_to(&mut self.times));
-        let Some(all) = &mut self.hashes else { return };
-        hashes.iter().for_each(|it| _ = all.insert(*it));
-        // Beside the table lies the one that it grows into, or the list that it becomes.
-        let bytes = 3 * all.allocation_size();
-        if bytes > MAX_BYTES || !self.charge.try_cover(bytes) {
-            self.hashes = None;
-            self.charge.take();
+        for &hash in hashes {
+            if 2 * self.len >= self.slots.len() && !self.grow() {
+                return;
+            }
+            self.insert(hash);
         }
     }
 
+    #[inline(always)]
+    fn insert(&mut self, hash: u32) {
+        let mut slot = keys::home(hash, self.slots.len());
+        while self.slots[slot] != hash && self.slots[slot] != 0 {
+            slot = (slot + 1) & (self.slots.len() - 1);
+        }
+        self.len += usize::from(self.slots[slot] == 0);
+        self.slots[slot] = hash;
+    }
+
+    /// Whether it could.
+    fn grow(&mut self) -> bool {
+        let old = std::mem::take(&mut self.slots);
+        // Beside the table lies the one that it grows from, or the list that it becomes.
+        let bytes = 6 * size_of_val(&old[..]);
+        if old.is_empty() || bytes > MAX_BYTES || !self.charge.try_cover(bytes) {
+            self.charge.take();
+            return false;
+        }
+        (self.slots, self.len) = (vec![0; 4 * old.len()], 0);
+        old.into_iter().filter(|it| *it != 0).for_each(|it| self.insert(it));
+        true
+    }
+
     pub fn take(&mut self) -> Option<(Vec<u8>, Option<keys::Times>, Charge)> {
-        let (hashes, times) = (self.hashes.replace(HashSet::new()), self.times.take());
-        Some((hashes?.into_iter().flat_map(u32::to_le_bytes).collect(), times, self.charge.take()))
+        let (slots, times) =
+            (std::mem::replace(&mut self.slots, vec![0; FIRST_SLOTS]), self.times.take());
+        let mut hashes = Vec::with_capacity(std::mem::take(&mut self.len));
+        hashes.extend(slots.iter().filter(|it| **it != 0).map(|it| it.to_le_bytes()));
+        (!slots.is_empty()).then(|| (hashes.into_flattened(), times, self.charge.take()))
     }
 }
 

@@ -21,8 +21,10 @@ use crate::task::Stores;
 use crate::{Fault, Route};
 
 const FILES_AT_ONCE: usize = 32;
-/// Each row group is read for about so many periods at most.
-const READS_PER_GROUP: f64 = 4.0;
+/// A row group is cut into about so many periods. A wider zone is of a table in another order, and is cut into fewer.
+const PERIODS_IN_GROUP: f64 = 16.0;
+const PERIODS_IN_WIDER: f64 = 4.0;
+const MAX_GROUP_ROWS: f64 = 2e6;
 /// The index of a period with more might not fit on disk.
 const MAX_PERIOD_ROWS: f64 = 8e6;
 
@@ -104,8 +106,16 @@ async fn of_rows(table: &WholeTable, file: usize, column: &FieldRef) -> Result<V
     Ok(Vec::from_iter(all.map(|bounds| Zone { rows: table.file(file).rows, bounds })))
 }
 
-/// The first time of each period but the first. Each has about so many `rows`, or more where its zones are wide.
-pub fn cuts(zones: &[Zone], rows: usize) -> Vec<i64> {
+/// Where one period ends, and the next begins.
+#[derive(Debug, PartialEq)]
+pub struct Cut {
+    pub time: i64,
+    /// About so many.
+    pub rows_before: u64,
+}
+
+/// Each period has about so many `rows`, or more where its zones are wide.
+pub fn cuts(zones: &[Zone], rows: u64) -> Vec<Cut> {
     // From each time on: how many more rows each instant has, and how many more are read for it.
     let mut changes = BTreeMap::<i128, (f64, f64)>::new();
     for Zone { rows, bounds: Times(first, last) } in zones {
@@ -115,19 +125,20 @@ pub fn cuts(zones: &[Zone], rows: usize) -> Vec<i64> {
             *change = (change.0 + sign * rows / (end - start) as f64, change.1 + sign * rows);
         }
     }
-    let (mut cuts, mut density, mut read, mut held) = (Vec::new(), 0.0, 0.0, 0.0);
+    let (mut cuts, mut density, mut read, mut before) = (Vec::<Cut>::new(), 0.0, 0.0, 0.0);
     for ((&start, change), (&end, _)) in changes.iter().tuple_windows() {
         read += change.1;
         density = if read > 0.0 { density + change.0 } else { 0.0 };
-        let wanted = (read / READS_PER_GROUP).min(MAX_PERIOD_ROWS).max(rows as f64);
-        if held >= wanted * 0.75 {
-            cuts.push(start as i64);
-            held = 0.0;
-        }
+        let periods = if read <= MAX_GROUP_ROWS { PERIODS_IN_GROUP } else { PERIODS_IN_WIDER };
+        let wanted = (read / periods).min(MAX_PERIOD_ROWS).max(rows as f64);
         let own = density.max(0.0) * (end - start) as f64;
         let pieces = ((own / wanted).round() as i128).clamp(1, end - start);
-        cuts.extend((1..pieces).map(|at| (start + (end - start) * at / pieces) as i64));
-        held = if pieces > 1 { own / pieces as f64 } else { held + own };
+        let is_due = before - cuts.last().map_or(0.0, |it| it.rows_before as f64) >= wanted * 0.6;
+        cuts.extend((i128::from(!is_due)..pieces).map(|at| Cut {
+            time: (start + (end - start) * at / pieces) as i64,
+            rows_before: (before + own * at as f64 / pieces as f64) as u64,
+        }));
+        before += own;
     }
     cuts
 }
@@ -138,14 +149,15 @@ mod tests {
 
     fn cut(zones: &[(i64, i64, u64)]) -> Vec<i64> {
         let zone = |&(first, last, rows)| Zone { rows, bounds: Times(first, last) };
-        cuts(&zones.iter().map(zone).collect_vec(), 100)
+        cuts(&zones.iter().map(zone).collect_vec(), 100).iter().map(|it| it.time).collect()
     }
 
     #[test]
     fn periods_follow_the_rows_and_read_no_zone_often() {
         assert_eq!(cut(&[(0, 9, 50), (10, 19, 50), (20, 29, 50), (30, 39, 50)]), [20]);
-        assert_eq!(cut(&[(0, 99, 200), (100, 199, 4000)]), [50, 125, 150, 175]);
-        assert_eq!(cut(&[(0, 99, 1000); 9]), [25, 50, 75]);
+        assert_eq!(cut(&[(0, 99, 200), (100, 199, 400)]), [50, 100, 125, 150, 175]);
+        assert_eq!(cut(&[(0, 99, 1_000_000)]).len(), 15);
+        assert_eq!(cut(&[(0, 99, 1_000_000); 9]), [25, 50, 75]);
         assert_eq!(cut(&[(7, 7, 9000), (8, 8, 9000)]), [8]);
         assert_eq!(cut(&[(i64::MIN, i64::MAX, 200)]), [0]);
         assert!(cut(&[]).is_empty());

@@ -99,7 +99,7 @@ fn rows_are_kept_only_if_they_are_few_and_follow_from_their_input() {
     for (text, read) in [
         (totals(" FROM logs"), 0),
         (totals(", now() AS made FROM logs"), 0),
-        (totals(" FROM logs WHERE n < epoch(now())"), 18),
+        (totals(" FROM logs WHERE n < to_unixtime(now()) * 9000"), 18),
         (totals(" FROM logs WHERE random() < n + 2"), 18),
         (
             totals(
