@@ -44,6 +44,8 @@ const FREEZE_PAUSE: Duration = Duration::from_micros(50);
 const FOREVER: i32 = -1;
 /// A template that has not forked for so long is the first to go.
 const STALE: Duration = Duration::from_secs(30);
+/// Once no process has been used for so long, the slot has other work, and is spared even a close watch.
+const IDLE: Duration = Duration::from_secs(2);
 /// Long enough for an analyst's next edit.
 const TEMPLATE_LIFE: Duration = Duration::from_secs(5 * 60);
 
@@ -172,21 +174,22 @@ impl Children {
             (worth.is_none(), worth, Reverse(child.born))
         });
         let Ok(slot) = Process::myself() else { return 0 };
-        let (processes, most) = (living.iter().map(|it| &it.process), self.crowded);
-        let (processes, most) = (Vec::from_iter(processes), most.saturating_sub(wanted));
+        let is_idle = living.iter().all(|it| it.state.lock().has_waited(IDLE));
+        let most =
+            self.crowded.saturating_sub(if is_idle { wanted.max(ELBOW_ROOM) } else { wanted });
+        let processes = Vec::from_iter(living.iter().map(|it| &it.process));
         let (mut may_be_crowded, mut used) = (true, most);
         for child in living.iter().filter(|child| !child.state.lock().is_held()) {
             if may_be_crowded {
                 used = footprint.bytes(&slot, &processes, most);
                 let least_gain = if used > most { 0 } else { 2 * LEAST_GAIN };
-                if used + ELBOW_ROOM > most && self.shed_code(&slot, least_gain) {
+                if !is_idle && used + ELBOW_ROOM > most && self.shed_code(&slot, least_gain) {
                     used = footprint.bytes(&slot, &processes, most);
                 }
                 self.is_cramped.fetch_or(used + ELBOW_ROOM > most, Relaxed);
                 may_be_crowded = used > most;
             }
-            let template = child.state.lock().template;
-            if may_be_crowded || template.is_some_and(|(_, used)| used.elapsed() > TEMPLATE_LIFE) {
+            if may_be_crowded || child.state.lock().has_waited(TEMPLATE_LIFE) {
                 child.evict();
             }
         }
@@ -233,6 +236,10 @@ fn unmap_program(slot: &Process) {
 }
 
 impl State {
+    fn has_waited(&self, time: Duration) -> bool {
+        !self.is_protected && self.template.is_some_and(|(_, used)| used.elapsed() > time)
+    }
+
     /// One of the references is the function's own.
     fn is_held(&self) -> bool {
         self.is_protected || self.template.is_none() && self.hold.strong_count() > 1

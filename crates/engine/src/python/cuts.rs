@@ -11,7 +11,7 @@ use rebundle_model::Problem;
 use tokio::time::Instant;
 
 use super::digest::{Aspect, Digest};
-use super::trials::{PATIENCE, Stop, Trials};
+use super::trials::{ENOUGH_TO_COMPARE, PATIENCE, Stop, Trials};
 use crate::Function;
 use crate::task::by_block::cut;
 
@@ -23,8 +23,9 @@ impl Trials<'_> {
     /// difference comes from the cuts, and not from its state, chance or a clock.
     pub(super) async fn compare(&mut self, batch: RecordBatch, whole: Digest) -> Result<(), Stop> {
         self.rows_compared += whole.rows();
-        // Few, while calls may be slow.
-        let count = if batch.num_rows() <= 256 { 3 } else { 16 };
+        // Few while calls may be slow, and once there is output enough that any cut falls among it.
+        let is_few = batch.num_rows() <= 256 || self.rows_compared >= ENOUGH_TO_COMPARE;
+        let count = if is_few { 3 } else { 16 };
         let pieces = cut(&batch, self.block_column(), batch.num_rows() / count)?;
         if pieces.len() < 2 || self.by_block {
             return Ok(());

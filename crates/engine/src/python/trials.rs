@@ -43,7 +43,7 @@ const USUAL_BUNDLES: usize = 3;
 /// After this much output, no further bundle is sampled.
 const ENOUGH_ROWS: usize = 2000;
 /// With less, the search goes on: so few rows may well be all in different groups.
-const ENOUGH_TO_COMPARE: u64 = 256;
+pub const ENOUGH_TO_COMPARE: u64 = 256;
 /// A trial that gives more is left.
 const MAX_TRIAL_ROWS: u64 = 200_000;
 

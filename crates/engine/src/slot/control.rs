@@ -1,16 +1,15 @@
 //! Answers splits, revokes and drains at once, whatever the function is doing.
 
+use std::collections::BTreeSet;
 use std::io::BufRead;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rebundle_model::TaskId;
 use rebundle_model::plan::Language;
 use rebundle_model::slot_link::ToSlot;
+use rebundle_model::{RunId, TaskId};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::Outbox;
@@ -25,12 +24,13 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Board {
     leases: Mutex<Vec<Weak<LeasedTask>>>,
     outbox: Outbox,
-    has_had_python: AtomicBool,
+    /// The runs that may start Python. None stands for a check, which any other may follow.
+    python_runs: Mutex<BTreeSet<Option<RunId>>>,
 }
 
 impl Board {
     pub fn new(outbox: Outbox) -> Self {
-        Self { leases: Mutex::default(), outbox, has_had_python: AtomicBool::default() }
+        Self { leases: Mutex::default(), outbox, python_runs: Mutex::default() }
     }
 
     /// Returns once the parent has gone. Dropping `queue` lets the slot finish.
@@ -54,14 +54,7 @@ impl Board {
 
     /// Acts on a message, and returns what is left for the compute thread.
     fn take(&self, message: ToSlot) -> Option<Request> {
-        let may_be_python = match &message {
-            ToSlot::Plan(plan) => {
-                plan.function.language == Language::Python || !plan.replay.is_empty()
-            }
-            ToSlot::Check(check) => check.function.language == Language::Python,
-            other => matches!(other, ToSlot::Query(_)),
-        };
-        self.has_had_python.fetch_or(may_be_python, Relaxed);
+        self.note_python(&message);
         Some(match message {
             ToSlot::Sources(function) => Request::Sources(function),
             ToSlot::Outlines(questions) => Request::Outlines(questions),
@@ -100,6 +93,23 @@ impl Board {
         })
     }
 
+    fn note_python(&self, message: &ToSlot) {
+        let mut runs = self.python_runs.lock();
+        match message {
+            ToSlot::Plan(plan)
+                if plan.function.language == Language::Python || !plan.replay.is_empty() =>
+            {
+                runs.insert(Some(plan.run.clone()))
+            }
+            ToSlot::Check(check) if check.function.language == Language::Python => {
+                runs.insert(None)
+            }
+            ToSlot::Query(_) => runs.insert(None),
+            ToSlot::Forget(run) => runs.remove(&Some(run.clone())),
+            _ => false,
+        };
+    }
+
     /// Sends the progress of the task that started last, until the slot ends.
     pub fn tick(board: &Weak<Self>, mut freed: FreedPages) {
         let mut throttled = 0;
@@ -110,7 +120,8 @@ impl Board {
             if let Some(lease) = latest.filter(|_| throttled > before) {
                 lease.note_throttled();
             }
-            freed.adjust(board.has_had_python.load(Relaxed));
+            let has_python = !board.python_runs.lock().is_empty();
+            freed.adjust(has_python);
             drop(board);
             thread::sleep(PROGRESS_INTERVAL);
         }
