@@ -92,6 +92,7 @@ class Cluster:
     def refresh(self, *tables: str, **options: Unpack[RefreshOptions]) -> Refresh:
         """Makes the stale bundles of these tables and their inputs, and returns once all are fresh.
 
+        Beside a rerun it returns once they have the new blocks, and goes on in the cluster.
         A known `id` attaches to its refresh, which is how to wait for one that was detached.
         """
         return cast(Refresh, self._call("refresh", *tables, **options))

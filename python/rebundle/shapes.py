@@ -146,7 +146,7 @@ class StaleRange(TypedDict):
 
 class TableRefresh(TypedDict):
     table: str
-    state: Literal["waiting", "running", "fresh", "blocked"]
+    state: Literal["waiting", "running", "extended", "fresh", "blocked"]
     bundles: int
     unchanged: int
     spared: int

@@ -31,7 +31,9 @@ use rebundle_node::users::Bearer;
 use rebundle_node::{ApiResult, Caller};
 
 use crate::collector::{Collector, Reach};
+use crate::import::ledger::{self, Ledger};
 use crate::import::pages::{self, Pages};
+use crate::import::tip;
 use crate::{Shared, chains, listings, reservations};
 
 /// About half a million small files. More come in pages.
@@ -59,6 +61,9 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     job,
     replaced,
     crate::hash_keys::hash_checks,
+    tip::tip,
+    ledger::examine,
+    ledger::examined,
     draft,
     pages::add_page,
     import,
@@ -83,6 +88,8 @@ pub struct Description;
 pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
     let import = put(import).layer(body_limit("an import", MAX_IMPORT_BYTES));
     let draft = post(draft).layer(body_limit("an import", MAX_IMPORT_BYTES));
+    let examined =
+        post(ledger::examine).get(ledger::examined).layer(body_limit("a page", MAX_PAGE_BYTES));
     let page = post(pages::add_page).layer(body_limit("a page", MAX_PAGE_BYTES));
     Router::new()
         .route("/api/v1/tables", get(tables))
@@ -99,6 +106,8 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables/{table}/stale", get(refresh::stale))
         .route("/api/v1/tables/{table}/mend-metadata", post(mend_metadata))
         .route("/api/v1/tables/{table}/verify", post(crate::verify::verify))
+        .route("/api/v1/tables/{table}/tip", get(tip::tip))
+        .route("/api/v1/tables/{table}/examined", examined)
         .route("/api/v1/tables/{table}/draft", draft)
         .route("/api/v1/tables/{table}/import", import)
         .route("/api/v1/tables/{table}/import-pages", page)
@@ -300,9 +309,10 @@ async fn import(
     let request = fingerprint(&(seen, flags, &pages, &import));
     let pages = Pages::new(&caller.name(), &name, &pages)?;
     let previous = listings::credit_with(&shared, &caller.name(), &name, pages.memory()).await?;
+    let mut ledger = Ledger::load(&shared.bucket, (&caller, &name)).await;
     let checked = async {
         import.listing.files.splice(..0, pages.files(&shared.bucket).await?);
-        crate::import::check(&shared, &caller, &name, import, flags).await
+        crate::import::check(&shared, &caller, &name, (import, flags), &mut ledger).await
     };
     let mut edit = match checked.await {
         Ok(edit) => edit,
@@ -317,7 +327,9 @@ async fn import(
         import.request = Some(request);
     }
     let table = change_at(&shared, bearer, edit, seen).await?;
-    pages.delete(&shared.bucket).await;
+    tokio::join!(pages.delete(&shared.bucket), ledger.delete(&shared.bucket));
+    // So that the next append finds its outlines.
+    tokio::spawn(async move { tip::of(&shared, &name).await.map(drop) });
     Ok(table)
 }
 

@@ -8,20 +8,36 @@ use rebundle_catalog_core::chains::{Check, Memo, refuse_broken_links};
 use rebundle_catalog_core::records::{Table, TableKind};
 use rebundle_catalog_core::{Records, Result, block_hashes, read, refresh};
 use rebundle_model::api::tables::{Import, ImportFlags};
-use rebundle_model::chains::{ChainChanges, ChainCheck, ChainQuestion, Meeting};
+use rebundle_model::chains::{ChainChanges, ChainCheck, ChainQuestion, ChainsByBundle, Meeting};
 use rebundle_model::connection::KeyPair;
+use rebundle_model::inspection::ReadChains;
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::{BlockSet, Problem, TableId, TableName};
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller};
 
+use crate::import::ledger::Ledger;
 use crate::{Shared, stored, upgrade};
 
 const PAGES_AT_ONCE: usize = 8;
 
+async fn read_chains(
+    (shared, ledger): (&Shared, &Ledger),
+    (keys, asker): (Option<KeyPair>, Asker),
+    mut question: ReadChains,
+) -> Result<ChainsByBundle> {
+    let (mut recalled, mut all) =
+        (ledger.recall_chains(&shared.bucket, &mut question).await, ChainsByBundle::new());
+    if !question.files.is_empty() {
+        all = shared.inspector.ask_with(keys, asker, question).await?;
+    }
+    all.append(&mut recalled);
+    Ok(all)
+}
+
 /// For the bundles of `import` that have these `stamps`. It must read the files of the `new` blocks.
 pub async fn record_hashes(
-    shared: &Shared,
+    (shared, ledger): (&Shared, &Ledger),
     (keys, asker): (Option<KeyPair>, Asker),
     id: TableId,
     import: &Import,
@@ -33,7 +49,7 @@ pub async fn record_hashes(
     }
     let record = |bundles| {
         let question = block_hashes::question(import, bundles, new);
-        let asked = shared.inspector.ask_with(keys.clone(), asker.clone(), question);
+        let asked = read_chains((shared, ledger), (keys.clone(), asker.clone()), question);
         async move { shared.inbox.commands(block_hashes::batches(id, stamps, asked.await?)).await }
     };
     let pages = stream::iter(block_hashes::pages(import, stamps)).map(Ok);
@@ -42,7 +58,7 @@ pub async fn record_hashes(
 
 /// For the version of an `import` that has these `stamps`, whose hashes are recorded.
 pub async fn refuse_discontinuity(
-    shared: &Shared,
+    (shared, ledger): (&Shared, &Ledger),
     (keys, asker): (Option<KeyPair>, Asker),
     (id, previous): (TableId, Option<Table>),
     (import, stamps): (&Import, &Stamps),
@@ -61,7 +77,7 @@ pub async fn refuse_discontinuity(
     }
     let Some(of) = rebundle_sources::chains::link_in(&import.columns) else { return Ok(()) };
     let check = |question| {
-        let asked = shared.inspector.ask_with(keys.clone(), asker.clone(), question);
+        let asked = read_chains((shared, ledger), (keys.clone(), asker.clone()), question);
         let (stamps, new) = (stamps.clone(), new.clone());
         async move {
             let parents = asked.await?;

@@ -88,7 +88,8 @@ impl Inspector {
         self.send(keys, asker, question).await
     }
 
-    async fn admit(&self, asker: &Asker) -> Result<()> {
+    /// Lets a request in, as [`Self::ask`] does.
+    pub async fn admit(&self, asker: &Asker) -> Result<()> {
         if let Asker::User(_) = asker {
             let mut has_workers = self.0.lock().has_workers.subscribe();
             let waited = timeout(WORKER_PATIENCE, has_workers.wait_for(|has| *has)).await;
@@ -190,18 +191,7 @@ impl<C: Default + IntoIterator + Extend<C::Item>> Collection for C {}
 
 /// Cuts a list into what one inspection should read, and keeps its order.
 pub fn batches<T>(items: Vec<T>, bytes: impl Fn(&T) -> u64) -> Vec<Vec<T>> {
-    let (mut batches, mut filled) = (Vec::<Vec<T>>::new(), 0);
-    for item in items {
-        filled += bytes(&item);
-        match batches.last_mut().filter(|last| last.len() < BATCH_ITEMS && filled <= BATCH_BYTES) {
-            Some(last) => last.push(item),
-            None => {
-                filled = bytes(&item);
-                batches.push(vec![item]);
-            }
-        }
-    }
-    batches
+    rebundle_model::inspection::batches(items, (BATCH_ITEMS, BATCH_BYTES), bytes)
 }
 
 fn stopped<E>(_: E) -> Problem {

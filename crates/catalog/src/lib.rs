@@ -51,6 +51,8 @@ use crate::stored::Confirmed;
 
 /// Imports whose files are being checked, and one user's share.
 const IMPORTS_AT_ONCE: (u32, u32) = (8, 3);
+/// Likewise, the requests that have files examined ahead of those.
+const EXAMINATIONS_AT_ONCE: (u32, u32) = (96, 32);
 /// Users' commands that have gone to the core. Commits queue behind them.
 const COMMANDS_AT_ONCE: (u32, u32) = (256, 64);
 
@@ -101,10 +103,16 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
         file_checks,
         compared_hashes: Arc::default(),
         hash_checks: Arc::default(),
+        outlines: import::tip::outlines(),
         late_counts: upgrade::Rounds::builder().build(),
         metrics,
         warehouse: warehouse.clone(),
         imports: Arc::new(FairSemaphore::new("imports", IMPORTS_AT_ONCE.0, IMPORTS_AT_ONCE.1)),
+        examinations: Arc::new(FairSemaphore::new(
+            "examinations",
+            EXAMINATIONS_AT_ONCE.0,
+            EXAMINATIONS_AT_ONCE.1,
+        )),
         commands: Arc::new(FairSemaphore::new("changes", COMMANDS_AT_ONCE.0, COMMANDS_AT_ONCE.1)),
     };
     begin_era(&shared).await.map_err(|error| state.explain(error))?;
@@ -154,10 +162,12 @@ struct Shared {
     file_checks: Arc<FileChecks>,
     hash_checks: Arc<hash_keys::HashChecks>,
     late_counts: upgrade::Rounds,
+    outlines: import::tip::Outlines,
     compared_hashes: Arc<rebundle_catalog_core::chains::Memo>,
     metrics: Metrics,
     warehouse: Warehouse,
     imports: Arc<FairSemaphore>,
+    examinations: Arc<FairSemaphore>,
     commands: Arc<FairSemaphore>,
 }
 

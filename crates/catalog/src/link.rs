@@ -25,7 +25,10 @@ pub fn routes(shared: Shared) -> Router {
     Router::new()
         .route(link::CATALOG_PATH, get(accept))
         .route(link::INSPECTIONS_PATH, get(accept_for_inspections))
-        .route(&format!("{}/{{table}}/{{version}}", link::LISTINGS_PATH), get(listings::pinned))
+        .route(
+            &format!("{}/{{table}}/{{version}}/{{block}}", link::LISTINGS_PATH),
+            get(listings::pinned),
+        )
         .route(&format!("{}/{{table}}", link::FORECASTS_PATH), post(erasure::of_submit))
         .route(&format!("{}/{{table}}", link::CHAINS_PATH), post(chains::of_submit))
         .route(&format!("{}/{{run}}", link::RESUMES_PATH), post(reservations::before_resume))

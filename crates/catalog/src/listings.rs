@@ -2,7 +2,7 @@
 
 use axum::extract::State;
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Records, Result, read};
+use rebundle_catalog_core::{Records, Result, coverage, read};
 use rebundle_model::api::tables::BlocksQuery;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, Problem, TableId, TableName, UserName};
@@ -18,6 +18,11 @@ pub const BYTES_PER_FILE: u64 = 2 << 10;
 
 pub fn cost(table: &Table) -> u64 {
     table.totals.files.max(table.totals.bundles).saturating_mul(BYTES_PER_FILE)
+}
+
+/// That of so many of its bundles.
+fn cost_of(table: &Table, bundles: u64) -> u64 {
+    cost(table).min(cost(table).div_ceil(table.totals.bundles.max(1)).saturating_mul(bundles))
 }
 
 /// Room to read the table that has this name, if one has.
@@ -73,8 +78,7 @@ pub async fn files_in(
     let (blocks, bucket) = (BlockRange { start, end }, shared.bucket.name.clone());
     let table = crate::stored::read(&shared.state, move |it| read::table_with_id(it, id)).await?;
     let bundles = end.saturating_sub(start) / BUNDLE_BLOCKS + 2;
-    let share = |table: &Table| cost(table).div_ceil(table.totals.bundles.max(1));
-    let cost = table.map_or(0, |table| cost(&table).min(share(&table).saturating_mul(bundles)));
+    let cost = table.map_or(0, |table| cost_of(&table, bundles));
     let build = |credit: Credit| {
         shared
             .read(move |it| Ok(credit.encode(read::files_in(it, (id, version), blocks, &bucket)?)))
@@ -83,26 +87,29 @@ pub async fn files_in(
     Ok(shared.node.answers().share(key, &caller.name(), cost, build).await?)
 }
 
-/// The files of a version that a run reads. A conflict once that is no longer retained.
+/// The files of a version that a run reads from a block on, and the table's rows. A conflict once that
+/// version is no longer retained.
 pub async fn pinned(
     State(shared): State<Shared>,
     caller: Caller,
-    Path((id, version)): Path<(TableId, TableVersion)>,
+    Path((id, version, block)): Path<(TableId, TableVersion, u64)>,
 ) -> EncodedResult {
     caller.require_scheduler()?;
     upgrade::wait_for(&shared, vec![id]).await?;
-    let table = shared.read(move |records| read::table_with_id(records, id)).await?;
-    let (key, bucket) = (format!("listing {id} {version:?}"), shared.bucket.name.clone());
+    let find = move |records: &dyn Records| {
+        let Some(table) = read::table_with_id(records, id)? else { return Ok(0) };
+        let later = BlockRange { start: block, end: u64::MAX }.into();
+        let bundles = coverage::of(records, &table)?.blocks.intersection(&later).bundles().len();
+        Ok(if block == 0 { cost(&table) } else { cost_of(&table, bundles) })
+    };
+    let cost = shared.read(find).await?;
+    let (key, bucket) = (format!("listing {id} {version:?} {block}"), shared.bucket.name.clone());
     let build = |credit: Credit| {
         crate::stored::read(&shared.state, move |records| {
-            let mut listing = read::listing(records, id, version, &bucket)?;
+            let (mut listing, rows) = read::listing_after(records, (id, version), block, &bucket)?;
             rebundle_catalog_core::checksums::demand_proofs(records, id, &mut listing.files)?;
-            Ok(credit.encode(listing))
+            Ok(credit.encode((listing, rows)))
         })
     };
-    Ok(shared
-        .node
-        .answers()
-        .share(key, &caller.name(), table.as_ref().map_or(0, cost), build)
-        .await?)
+    Ok(shared.node.answers().share(key, &caller.name(), cost, build).await?)
 }

@@ -26,7 +26,7 @@ use rebundle_model::api::runs::{
 };
 use rebundle_model::api::tables::{
     Collected, DamagedFile, Import, ImportFlags, JobStatus, Publish, TableDetail, TableFiles,
-    TableSummary, Upload, UploadRequest, Verify,
+    TableSummary, Tip, Upload, UploadRequest, Verify,
 };
 use rebundle_model::api::undo::{Fate, Restored, Undone, fates_path};
 use rebundle_model::api::users::{NewUser, NewUserFlags, User, WebSession};
@@ -34,6 +34,7 @@ use rebundle_model::chains::Meeting;
 use rebundle_model::connection::Connection;
 use rebundle_model::declarations::{Declarations, Declare};
 use rebundle_model::hash_keys::HashCheck;
+use rebundle_model::inspection::FileFacts;
 use rebundle_model::schema::Column;
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::{
@@ -336,6 +337,22 @@ impl Client {
         let mut rest = import.clone();
         rest.listing.files.clear();
         self.catalog(put(format!("{path}&pages={}", names.join(","))).json(&rest)).await
+    }
+
+    /// None unless that is a large source.
+    pub async fn tip(&self, table: &TableName) -> Result<Option<Tip>> {
+        self.catalog(Request::get(format!("tables/{table}/tip")).taking(SLOW)).await
+    }
+
+    /// Has workers read files in the store ahead of their import. Gives the facts of those that they could.
+    pub async fn examine(&self, table: &TableName, files: &DraftRequest) -> Result<Vec<FileFacts>> {
+        let request = Request::new(Method::POST, format!("tables/{table}/examined"), Effect::Reads);
+        self.catalog(request.json(files).taking(READING)).await
+    }
+
+    /// All that the caller has had [examined](Self::examine) for an import that is yet to be made.
+    pub async fn examined(&self, table: &TableName) -> Result<Vec<FileFacts>> {
+        self.catalog(Request::get(format!("tables/{table}/examined")).taking(READING)).await
     }
 
     /// Has a worker read files that are in the store.

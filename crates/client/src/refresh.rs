@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use rebundle_model::api::refresh::{RefreshRequest, RefreshStatus, Refreshed, StaleRange};
+use rebundle_model::api::refresh::{
+    RefreshRequest, RefreshStatus, Refreshed, StaleRange, WaitQuery,
+};
 use rebundle_model::{RunId, RunSeq, TableName};
 use reqwest::Method;
 
@@ -10,8 +12,10 @@ use crate::service::{Effect, Request};
 use crate::{Client, Result, SLOW};
 
 impl Client {
-    pub async fn stale(&self, table: &TableName) -> Result<Vec<StaleRange>> {
-        self.catalog(Request::get(format!("tables/{table}/stale"))).await
+    /// With what waits for the runs `at_work`.
+    pub async fn stale(&self, table: &TableName, at_work: &[RunId]) -> Result<Vec<StaleRange>> {
+        let at_work = Vec::from_iter(at_work.iter().map(RunId::as_str)).join(",");
+        self.catalog(Request::get(format!("tables/{table}/stale?at_work={at_work}"))).await
     }
 
     /// Starts a refresh, or attaches to it if it has this ID and body already.
@@ -30,7 +34,14 @@ impl Client {
 
     /// Once it has ended, or after `wait_ms`.
     pub async fn refresh_status(&self, id: &RunId, wait_ms: u64) -> Result<RefreshStatus> {
-        let get = Request::get(format!("refreshes/{id}?wait_ms={wait_ms}"));
+        self.refresh_status_once(id, WaitQuery { wait_ms, until_extended: false }).await
+    }
+
+    pub async fn refresh_status_once(&self, id: &RunId, query: WaitQuery) -> Result<RefreshStatus> {
+        let WaitQuery { wait_ms, until_extended } = query;
+        let get = Request::get(format!(
+            "refreshes/{id}?wait_ms={wait_ms}&until_extended={until_extended}"
+        ));
         self.scheduler(get.taking(Duration::from_millis(wait_ms))).await
     }
 

@@ -5,8 +5,8 @@
 
 mod abridged;
 mod comparison;
+mod examination;
 mod excerpts;
-mod precheck;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,8 +17,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::abridged::Abridged;
 pub use self::comparison::{CompareRows, Difference, KeptRows, Side, Sides, Unproven};
+pub use self::examination::{
+    CountsKept, EXAMINED_AT_ONCE, ExamineFiles, FileFacts, FileId, RowFacts, batches,
+};
 pub use self::excerpts::{Excerpt, MatchValues};
-pub use self::precheck::{Precheck, PrecheckFiles};
 use crate::api::drafts::{Draft, DraftRequest};
 use crate::api::tables::{Import, ImportFlags};
 use crate::census::{LateCount, Recount};
@@ -67,8 +69,8 @@ pub enum Inspection {
     CountImport(Box<CountImport>),
     #[from]
     FindChecksums(FindChecksums),
-    #[from]
-    PrecheckFiles(PrecheckFiles),
+    #[from(ExamineFiles)]
+    ExamineFiles(Box<ExamineFiles>),
     #[from]
     ReadChains(ReadChains),
     #[from]
@@ -81,6 +83,7 @@ pub enum Inspection {
 pub struct DraftImport {
     pub request: DraftRequest,
     pub previous: Option<Import>,
+    pub facts: Vec<FileFacts>,
 }
 
 impl Question for DraftImport {
@@ -93,7 +96,7 @@ pub struct CheckImport {
     pub import: Abridged,
     pub previous: Option<Import>,
     pub flags: ImportFlags,
-    pub found: Option<Precheck>,
+    pub facts: Vec<FileFacts>,
 }
 
 impl Question for CheckImport {

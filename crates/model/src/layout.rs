@@ -137,6 +137,7 @@ pub fn spare(upload: &str) -> String {
     Eq,
     PartialOrd,
     Ord,
+    Hash,
     SerializeDisplay,
     DeserializeFromStr,
     utoipa::ToSchema,

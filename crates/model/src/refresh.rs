@@ -3,7 +3,7 @@
 //! The catalog plans from one snapshot. Each [`Pass`] of the plan becomes a run, whose [`Mandate`]
 //! says what the plan rested on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -81,12 +81,18 @@ pub struct Remaking {
     /// runs have changed them during its check.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_trail: bool,
+    /// The reruns that are at work on its table. They leave the bundles that it has made alone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub beside: Vec<RunSeq>,
+    /// Those and the runs that are at work above it. It may read the bundles that they have yet to replace.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ahead_of: Vec<RunSeq>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Premise {
     pub version: TableVersion,
-    /// The table's count of what users' runs have done. No recipe changes unless that does.
+    /// The table's count of what users' runs have done. Unless that changes, only a swap changes a recipe.
     pub turn: u64,
     /// The table's rows, and those of them in bundles that are not stale.
     pub rows: RowCount,
@@ -127,6 +133,12 @@ pub struct PlanQuestion {
     /// All tables outside this stage count as fresh too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stage: Option<crate::StageName>,
+    /// Others' runs that have not ended. Each plan is told anew.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub at_work: BTreeSet<RunId>,
+    /// Likewise, the tables of which an earlier refresh is to make all but the new blocks.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub only_new: BTreeSet<TableId>,
 }
 
 impl PlanQuestion {
@@ -152,6 +164,16 @@ pub struct RefreshPlan {
     /// Inputs first.
     pub tables: Vec<TablePlan>,
     pub left_out: Vec<TableName>,
+    /// Those of the runs at work that the catalog does not know yet.
+    pub unopened: BTreeSet<RunId>,
+}
+
+impl RefreshPlan {
+    /// Those of the tables of these `writers` that must wait for one of them.
+    pub fn busy(&self, writers: &BTreeMap<RunId, TableName>) -> BTreeSet<TableName> {
+        let beside = BTreeSet::from_iter(self.tables.iter().flat_map(|it| &it.beside));
+        writers.iter().filter(|it| !beside.contains(it.0)).map(|it| it.1.clone()).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,9 +184,28 @@ pub struct TablePlan {
     pub inputs: Vec<TableName>,
     /// With all that a stale input might change.
     pub stale: u64,
+    /// Those of them that it does not leave until later.
+    pub due: u64,
     pub later: BlockSet,
+    /// The runs at work on it and above it that it has taken into account.
+    pub beside: BTreeSet<RunId>,
+    pub deferral: Option<Deferral>,
     /// None while an input is stale. An error blocks the table.
     pub work: Result<Vec<Work>, Problem>,
+}
+
+/// What of a table is left until other runs have ended. Each says which, and why.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Deferral {
+    AllButNew(String),
+    All(String),
+}
+
+impl Deferral {
+    pub fn cause(&self) -> &str {
+        let (Self::AllButNew(cause) | Self::All(cause)) = self;
+        cause
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -236,6 +277,8 @@ pub struct Pass {
     /// Oldest first.
     pub steps: Vec<PassStep>,
     pub remaking: Remaking,
+    /// As in [`TablePlan::beside`].
+    pub beside: BTreeSet<RunId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

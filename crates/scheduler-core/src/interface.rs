@@ -45,6 +45,7 @@ pub enum Event {
     Listing {
         table: TableId,
         version: TableVersion,
+        from: u64,
         /// None if it is definitely missing from the store.
         listing: Option<Arc<Listing>>,
     },
@@ -79,6 +80,8 @@ pub enum Action {
     FetchListing {
         table: TableId,
         version: TableVersion,
+        /// It may leave out the files that end by this block.
+        from: u64,
     },
     ToWorker {
         link: LinkId,

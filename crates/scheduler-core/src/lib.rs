@@ -135,7 +135,9 @@ impl Scheduler {
             Event::Call { call, command } => self.on_call(call, command),
             Event::Durable(ticket) => self.on_durable(ticket),
             Event::Loaded { read, records } => self.on_loaded(read, records),
-            Event::Listing { table, version, listing } => self.on_listing(table, version, listing),
+            Event::Listing { table, version, from, listing } => {
+                self.on_listing(((table, version), from), listing)
+            }
             Event::FromWorker { link, message } => self.on_worker_message(link, message),
             Event::LinkClosed(link) => self.on_link_closed(link),
             Event::CatalogUp => self.on_catalog_up(),

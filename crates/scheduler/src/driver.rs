@@ -262,11 +262,11 @@ impl Driver {
                     }
                 });
             }
-            Action::FetchListing { table, version } => {
+            Action::FetchListing { table, version, from } => {
                 let (core, listings) = (self.core.clone(), self.listings.clone());
                 tokio::spawn(async move {
-                    let listing = listings.get_eventually(table, version).await;
-                    core.event(Event::Listing { table, version, listing }).await;
+                    let listing = listings.get_eventually((table, version, from)).await;
+                    core.event(Event::Listing { table, version, from, listing }).await;
                 });
             }
             Action::ToWorker { link, message } => {

@@ -22,13 +22,18 @@ const KEPT_UNUSED: Duration = Duration::from_secs(3600);
 pub struct Listings {
     catalogs: Arc<Catalogs>,
     token: Secret,
-    cache: Cache<(TableId, TableVersion), Arc<Listing>>,
+    cache: Cache<Key, Listed>,
 }
+
+/// A version, and the block after which its listed files end.
+type Key = (TableId, TableVersion, u64);
+/// With the rows of the whole table.
+type Listed = (Arc<Listing>, u64);
 
 impl Listings {
     pub fn new(settings: &Settings) -> anyhow::Result<Self> {
         let cache = Cache::builder()
-            .weigher(|_, listing: &Arc<Listing>| {
+            .weigher(|_, (listing, _): &Listed| {
                 (listing.files.len() + 1).try_into().unwrap_or(u32::MAX)
             })
             .max_capacity(MAX_CACHED_FILES)
@@ -40,7 +45,12 @@ impl Listings {
 
     /// For a submit. Until its run is open, nothing keeps the version from being collected.
     pub async fn of(&self, source: &TablePin) -> Result<Arc<Listing>, Problem> {
-        self.get(source.id, source.version).await.map_err(|problem| {
+        Ok(self.after(source, 0).await?.0)
+    }
+
+    /// Likewise, but only the files that end after that block.
+    pub async fn after(&self, source: &TablePin, block: u64) -> Result<Listed, Problem> {
+        self.get((source.id, source.version, block)).await.map_err(|problem| {
             if is_gone(&problem) {
                 return Problem::outdated(&source.name);
             }
@@ -51,36 +61,26 @@ impl Listings {
 
     /// For an accepted run, which a catalog that is down may only delay. None if it is gone, as it
     /// can be once a state that was copied while in use has been restored.
-    pub async fn get_eventually(
-        &self,
-        table: TableId,
-        version: TableVersion,
-    ) -> Option<Arc<Listing>> {
+    pub async fn get_eventually(&self, key @ (table, ..): Key) -> Option<Arc<Listing>> {
         let backoff = ExponentialBuilder::new()
             .with_min_delay(Duration::from_millis(100))
             .with_max_delay(Duration::from_secs(1))
             .with_jitter()
             .without_max_times();
-        let listing = (|| self.get(table, version))
+        let listing = (|| self.get(key))
             .retry(backoff)
             .when(|problem| !is_gone(problem))
             .notify(|problem, _| tracing::warn!(%table, %problem, "waiting for a list of files"));
-        listing.await.inspect_err(|problem| tracing::error!(%table, %problem)).ok()
+        listing.await.inspect_err(|problem| tracing::error!(%table, %problem)).ok().map(|it| it.0)
     }
 
     /// Callers that want the same one at once share a single request.
-    async fn get(
-        &self,
-        table: TableId,
-        version: TableVersion,
-    ) -> Result<Arc<Listing>, Arc<Problem>> {
-        let ask = async { self.catalogs.listing(table, version, &self.token).await.map(Arc::new) };
-        let listing = self.cache.try_get_with((table, version), ask).await?;
-        // A proof or a declaration changes what is said of these files.
-        if listing.files.iter().any(|it| it.origin.is_unverified) {
-            self.cache.invalidate(&(table, version)).await;
-        }
-        Ok(listing)
+    async fn get(&self, key: Key) -> Result<Listed, Arc<Problem>> {
+        let ask = async {
+            let (listing, rows) = self.catalogs.listing(key, &self.token).await?;
+            Ok((Arc::new(listing), rows))
+        };
+        self.cache.try_get_with(key, ask).await
     }
 }
 

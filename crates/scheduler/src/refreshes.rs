@@ -24,7 +24,7 @@ use rebundle_node::{State, Turns, now};
 use rebundle_scheduler_core::refresh::{self, Refresh, Steps};
 use rebundle_scheduler_core::{Command, Submission, Submitted};
 use tokio::sync::{Mutex, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::verdicts::{Listener, Verdicts};
 use crate::driver::Core;
@@ -121,7 +121,9 @@ impl Refreshes {
     }
 
     pub async fn dry_run(&self, question: &PlanQuestion) -> Result<Refreshed, Problem> {
-        Ok(refresh::dry_run(self.submitter.plan_refresh(question).await?))
+        let at_work = self.core.query(|core, _| core.writers_by_run()).await?.into_keys().collect();
+        let question = PlanQuestion { at_work, ..question.clone() };
+        Ok(refresh::dry_run(self.submitter.plan_refresh(&question).await?))
     }
 
     /// Not to be dropped half way, or a recorded refresh would wait for the next term.
@@ -141,7 +143,9 @@ impl Refreshes {
             return Ok(known);
         }
         let _accepting = self.accepting.take(&id).await;
-        question.accept(self.submitter.plan_refresh(&question).await?);
+        let at_work = self.core.query(|core, _| core.writers_by_run()).await?.into_keys().collect();
+        let first = PlanQuestion { at_work, ..question.clone() };
+        question.accept(self.submitter.plan_refresh(&first).await?);
         let refresh = Refresh::new(id, user, question);
         self.state.commit(refresh.save()).await?;
         let status = refresh.status().clone();
@@ -165,7 +169,11 @@ impl Refreshes {
         };
         if let Some(known) = self.find(id).await? {
             let is_same = known.status().user == *user && is_same(&known);
-            return is_same.then(|| Some(known.status().clone())).ok_or_else(taken);
+            return if is_same {
+                self.status(id, Duration::ZERO).await.map(Some)
+            } else {
+                Err(taken())
+            };
         } else if unless_unknown(self.runs.status(id).await)?.is_some() {
             return Err(taken());
         }
@@ -210,8 +218,7 @@ impl Refreshes {
 
     /// Once it has ended, or after `patience`.
     pub async fn status(&self, id: &RunId, patience: Duration) -> Result<RefreshStatus, Problem> {
-        let unknown = || Problem::not_found(format!("there is no refresh `{id}`"));
-        Ok(self.after(id, patience).await?.ok_or_else(unknown)?.status().clone())
+        self.status_once(id, patience, |_| false).await
     }
 
     /// Likewise.
@@ -222,12 +229,72 @@ impl Refreshes {
         self.find(id).await
     }
 
-    /// Not to be dropped half way.
+    /// Likewise, or once it `is_enough`.
+    pub async fn status_once(
+        &self,
+        id: &RunId,
+        patience: Duration,
+        is_enough: impl Fn(&RefreshStatus) -> bool,
+    ) -> Result<RefreshStatus, Problem> {
+        let deadline = Instant::now() + patience;
+        loop {
+            let (status, changes) = self.watch(id).await?;
+            let Some(mut changes) =
+                changes.filter(|_| !status.state.has_ended() && !is_enough(&status))
+            else {
+                return Ok(status);
+            };
+            if timeout_at(deadline, changes.changed()).await.is_err() {
+                return Ok(status);
+            }
+        }
+    }
+
+    /// Its status, and the changes of the machine that does its work, unless that has gone.
+    async fn watch(
+        &self,
+        id: &RunId,
+    ) -> Result<(RefreshStatus, Option<watch::Receiver<Refresh>>), Problem> {
+        let (mut next, mut all, mut changes) = (Some(id.clone()), Vec::new(), None);
+        while let Some(id) = next {
+            changes = self.machine(&id).map(|it| it.durable.subscribe());
+            let unknown = || Problem::not_found(format!("there is no refresh `{id}`"));
+            let status = self.find(&id).await?.ok_or_else(unknown)?.status().clone();
+            next = status.continued_by.clone();
+            all.push(status);
+        }
+        let status = all.into_iter().rev().reduce(|heir, own| refresh::continued(own, &heir));
+        Ok((status.expect("it was found"), changes))
+    }
+
+    /// Not to be dropped half way. It also stops the one that has taken over.
     pub async fn cancel(self: Arc<Self>, id: RunId) -> Result<RefreshStatus, Problem> {
-        if let Some(machine) = self.machine(&id) {
-            self.change(&machine, Refresh::cancel).await?;
+        let mut next = Some(id.clone());
+        while let Some(id) = next {
+            if let Some(machine) = self.machine(&id) {
+                self.change(&machine, Refresh::cancel).await?;
+            }
+            next = self.find(&id).await?.and_then(|it| it.status().continued_by.clone());
         }
         self.status(&id, Duration::ZERO).await
+    }
+
+    /// The earliest of those that can take over from this one.
+    fn heir(&self, refresh: &Refresh) -> Option<Arc<Machine>> {
+        let all = self.unfinished.lock();
+        let heirs = all.values().filter(|it| it.durable.borrow().can_take_over(refresh));
+        heirs.min_by_key(|it| it.durable.borrow().status().submitted_at).cloned()
+    }
+
+    /// After a takeover in between, the heir just takes over again.
+    async fn hand_over(&self, machine: &Machine) -> Result<(), Problem> {
+        let own = machine.durable.borrow().clone();
+        let Some(heir) = self.heir(&own).filter(|_| own.is_standing_by()) else { return Ok(()) };
+        if self.change(&heir, |it| it.take_over(&own)).await? {
+            let heir = heir.durable.borrow().status().run.clone();
+            self.change(machine, |it| it.hand_over(heir)).await?;
+        }
+        Ok(())
     }
 
     fn machine(&self, id: &RunId) -> Option<Arc<Machine>> {
@@ -266,7 +333,8 @@ impl Refreshes {
         let answer = change(&mut next);
         if next != *machine.durable.borrow() {
             let (mut changes, RefreshStatus { run, ended_at, .. }) = (next.save(), next.status());
-            let key = ended_at.map(|at| format!("{}{:020}/{run}", HISTORY.start, u64::MAX - at.0));
+            let over_at = ended_at.or(next.is_over().then(|| now().wall));
+            let key = over_at.map(|at| format!("{}{:020}/{run}", HISTORY.start, u64::MAX - at.0));
             changes.extend(key.map(|key| Change::put(key, run)));
             self.state.commit(changes).await?;
             let is_done = next.status().state == RunState::Done;
@@ -296,22 +364,40 @@ impl Refreshes {
                 drop(planning);
                 self.change(machine, |it| it.wind_up(now().wall)).await?;
             } else if waits_for.is_empty() || waits_for.iter().any(|it| !writers.contains_key(it)) {
-                let plan = self.submitter.plan_refresh(&refresh.next_question()).await;
-                writers.extend(self.core.query(|core, _| core.writers_by_run()).await?);
+                let only_new = self.heir(&refresh).map(|it| it.durable.borrow().deferred().clone());
+                let only_new = only_new.unwrap_or_default();
+                let question = PlanQuestion { only_new, ..refresh.question_beside(writers.keys()) };
+                let plan = self.submitter.plan_refresh(&question).await;
+                let latest = self.core.query(|core, _| core.writers_by_run()).await?;
+                let mut unseen = BTreeSet::from_iter(
+                    latest.keys().filter(|it| !writers.contains_key(it)).cloned(),
+                );
+                unseen.extend(plan.iter().flat_map(|it| it.unopened.clone()));
+                writers.extend(latest);
                 planning.announce(&machine.listener, plan.as_ref().map_or(&[], |it| &it.tables));
                 let covered = plan.iter().flat_map(|it| &it.tables).map(|it| &it.name);
                 let covered: BTreeSet<&TableName> = covered.collect();
                 writers.retain(|_, table| covered.contains(table));
+                let mut busy = plan.as_ref().map(|it| it.busy(&writers)).unwrap_or_default();
                 // Two switches that each read what the other holds would wait for ever.
-                let awaited = self
-                    .submitter
-                    .awaited_tables()
-                    .into_iter()
-                    .filter(|_| refresh.stage().is_none());
-                let busy = writers.values().cloned().chain(awaited).collect();
+                let mut awaited = self.submitter.awaited_tables();
+                awaited.retain(|_| refresh.stage().is_none());
+                // The next plan may go beside what this one could not take into account.
+                let mut is_lasting = writers.keys().all(|it| !unseen.contains(it))
+                    && awaited.iter().all(|it| !covered.contains(it));
+                busy.extend(awaited);
+                let advance = |it: &mut Refresh| {
+                    let is_current = it.handovers() == refresh.handovers();
+                    is_lasting &= is_current;
+                    if is_current { it.advance(now().wall, plan, &busy) } else { Steps::default() }
+                };
                 let Steps { runs: starts, amendments, models } =
-                    self.change(machine, |it| it.advance(now().wall, plan, &busy)).await?;
-                waits_for = writers.into_keys().chain(machine.durable.borrow().awaited()).collect();
+                    self.change(machine, advance).await?;
+                // The refresh that was to do the rest may have ended.
+                is_lasting &=
+                    question.only_new.is_empty() || !machine.durable.borrow().awaited().is_empty();
+                let all = writers.into_keys().chain(machine.durable.borrow().awaited());
+                waits_for = all.filter(|_| is_lasting).collect();
                 let (passes, models) =
                     tokio::join!(self.start(machine, starts), self.start_models(machine, models));
                 passes.and(models)?;
@@ -324,10 +410,11 @@ impl Refreshes {
                     waits_for.clear();
                     continue;
                 }
+                self.hand_over(machine).await?;
             } else {
                 drop(planning);
             }
-            if machine.durable.borrow().status().state.has_ended() {
+            if machine.durable.borrow().is_over() {
                 return Ok(());
             }
             let stopped = async {

@@ -15,7 +15,8 @@ use rebundle_model::chains::{BlockHashes, ChainName, ChainsByBundle, Fingerprint
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::ReadChains;
 use rebundle_model::schema::SourceColumn;
-use rebundle_model::{BUNDLE_BLOCKS, BlockSet, BundleId, BundleSet, Problem};
+use rebundle_model::table::SourceFile;
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, BundleSet, Problem};
 
 use crate::block_hashes::fingerprints;
 use crate::columns::{
@@ -26,11 +27,20 @@ use crate::stores::{inputs, unless_unreadable};
 use crate::{blocks, columns};
 
 /// A column with more values than this does not say which chain a row is of.
-const MAX_CHAINS: usize = 200;
+pub const MAX_CHAINS: usize = 200;
 
 /// Whether there is anything to read in files with these columns.
 pub fn are_shown_by(columns: &[SourceColumn]) -> bool {
     name_and_hash(columns, false).iter().any(Option::is_some)
+}
+
+pub(crate) fn has_hashes(columns: &[SourceColumn]) -> bool {
+    name_and_hash(columns, false)[1].is_some()
+}
+
+/// The chain of those of a file's rows that name none.
+pub fn of_folder(file: &SourceFile) -> Option<&str> {
+    file.origin.chain.as_deref().or(chain_in(&file.key))
 }
 
 /// None unless files with these columns may give both a block's hash and its parent's.
@@ -59,6 +69,10 @@ pub async fn read(access: &StoreAccess, question: ReadChains) -> anyhow::Result<
     if chains.len() > MAX_CHAINS {
         chains = scan(access, &question, [None, hash]).await?;
     }
+    Ok(by_bundle(chains))
+}
+
+fn by_bundle(chains: BTreeMap<ChainName, Hashes>) -> ChainsByBundle {
     let mut all = ChainsByBundle::new();
     for (chain, bundles) in chains {
         for (bundle, found) in bundles {
@@ -67,7 +81,7 @@ pub async fn read(access: &StoreAccess, question: ReadChains) -> anyhow::Result<
             all.entry(bundle).or_default().0.insert(chain.clone(), BlockHashes::pack(&hashes));
         }
     }
-    Ok(all)
+    all
 }
 
 /// By each block's place in its bundle. None once a block has had two: the bundle then holds both
@@ -94,7 +108,7 @@ async fn scan(
         let (wanted, block_column) = (wanted.clone(), block_column.clone());
         let is_required = required.overlaps(input.file.blocks);
         async move {
-            let folder = input.file.origin.chain.as_deref().or(chain_in(&input.file.key));
+            let folder = of_folder(&input.file);
             let add = |batch: &RecordBatch, blocks: &[i64]| {
                 found.add(batch, blocks, folder).map_err(|it| Problem::invalid(it.to_string()))
             };
@@ -128,7 +142,7 @@ fn name_in(value: &ArrayRef) -> Option<String> {
     Some(text.map_or_else(|| const_hex::encode_prefixed(bytes), Into::into))
 }
 
-struct Found {
+pub(crate) struct Found {
     name_and_hash: [Option<SourceColumn>; 2],
     as_parents: bool,
     /// For rows without a hash.
@@ -138,8 +152,35 @@ struct Found {
 }
 
 impl Found {
+    /// For the blocks' own hashes and for their parents', as far as these `columns` have them.
+    pub fn of_all(columns: &[SourceColumn]) -> [Option<Self>; 2] {
+        [(false, are_shown_by(columns)), (true, link_in(columns).is_some())].map(
+            |(as_parents, is_shown)| {
+                is_shown.then(|| Self {
+                    name_and_hash: name_and_hash(columns, as_parents),
+                    as_parents,
+                    mark: None,
+                    bundles: BundleSet::covering([BlockRange { start: 0, end: u64::MAX }]),
+                    chains: Mutex::default(),
+                })
+            },
+        )
+    }
+
+    pub fn columns(&self) -> impl Iterator<Item = &SourceColumn> {
+        self.name_and_hash.iter().flatten()
+    }
+
+    /// None if a block has two hashes, or the chains are too many.
+    pub fn unless_forked(self) -> Option<ChainsByBundle> {
+        let chains = self.chains.into_inner().expect("no holder panics");
+        let is_plain = chains.len() <= MAX_CHAINS
+            && chains.values().flat_map(Hashes::values).all(Option::is_some);
+        is_plain.then(|| by_bundle(chains))
+    }
+
     /// Rows that name no chain are of their `folder`'s.
-    fn add(
+    pub fn add(
         &self,
         batch: &RecordBatch,
         blocks: &[i64],

@@ -18,7 +18,6 @@ use rebundle_model::schema::{ColumnKind, Columns, SourceColumn};
 use rebundle_model::table::SourceFile;
 
 use crate::columns::find;
-use crate::precheck::identity;
 use crate::steps::scanning;
 use crate::stores::{inputs, read_problem};
 
@@ -27,8 +26,8 @@ const WORD_DIGITS: usize = 64;
 /// The files of `import` that the `previous` version lacks.
 pub fn new_files(import: &Import, previous: Option<&Import>) -> Vec<SourceFile> {
     let [own, earlier] = import.unshared(previous);
-    let earlier: HashSet<_> = earlier.iter().map(identity).collect();
-    own.iter().filter(|it| !earlier.contains(&identity(it))).cloned().collect()
+    let earlier: HashSet<_> = earlier.iter().map(SourceFile::id).collect();
+    own.iter().filter(|it| !earlier.contains(&it.id())).cloned().collect()
 }
 
 /// The names of those that functions get as text.

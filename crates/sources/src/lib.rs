@@ -1,7 +1,7 @@
 //! Reading a table's files, and the checks that a source's next version must pass.
 //!
-//! A worker makes every check, whoever imports. The command makes them first for local files,
-//! so that it uploads nothing in vain and can name files as the user knows them.
+//! A worker makes every check, whoever imports. The command makes them first for local files, so that it
+//! can name files as the user knows them. Neither reads a file again that has been [examined](examine).
 
 mod block_hashes;
 pub mod blocks;
@@ -13,27 +13,31 @@ mod coverage;
 pub mod digits;
 pub mod draft;
 pub mod earlier_rows;
+pub mod examine;
 mod identity;
 pub mod kept_rows;
+pub mod known;
 mod listed;
 pub mod lookups;
 mod meanings;
 pub mod names;
 mod passes;
-pub mod precheck;
 mod shards;
 pub mod shared_values;
 pub mod steps;
 pub mod stores;
+pub mod tip;
 mod value_hashes;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use arrow::datatypes::{FieldRef, SchemaRef};
 use itertools::Itertools;
 use rebundle_columnar::{Content, Footer, Input};
 use rebundle_model::api::tables::{Import, ImportFlags};
-use rebundle_model::inspection::Precheck;
+use rebundle_model::census::RowCounts;
+use rebundle_model::inspection::FileFacts;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
 use rebundle_model::{Coverage, Problem};
@@ -56,12 +60,14 @@ pub struct File {
     pub schema: Option<SchemaRef>,
     /// For each of those columns.
     contents: Vec<Content>,
+    /// What a worker has found in it.
+    facts: Option<Arc<FileFacts>>,
 }
 
 impl File {
     pub fn kept(input: Input) -> Self {
         let name = names::shown(&input.file);
-        Self { name, input, schema: None, contents: Vec::new() }
+        Self { name, input, schema: None, contents: Vec::new(), facts: None }
     }
 
     /// Finds what its columns hold, and reads those of which the footer does not tell.
@@ -77,7 +83,11 @@ impl File {
         for field in schema.fields() {
             contents.push(Content::of(&input, footer, field).await.map_err(read_problem)?);
         }
-        Ok(Self { name, input, schema: Some(schema), contents })
+        Ok(Self { name, input, schema: Some(schema), contents, facts: None })
+    }
+
+    fn counts(&self) -> Option<&RowCounts> {
+        self.facts.as_ref()?.counts.as_ref()
     }
 
     /// Nothing, for a file that is kept.
@@ -123,8 +133,6 @@ pub struct Version<'a> {
     pub columns: &'a [SourceColumn],
     pub block_column: &'a str,
     pub coverage: &'a Coverage,
-    /// What is known already of all of the new files.
-    pub found: Option<&'a Precheck>,
 }
 
 impl Version<'_> {

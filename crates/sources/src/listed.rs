@@ -9,18 +9,19 @@ use object_store::path::Path;
 use rebundle_columnar::{Input, LITTLE_ENDIAN, WORD};
 use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::census::{Recount, Vouching};
-use rebundle_model::inspection::Precheck;
+use rebundle_model::inspection::FileFacts;
 use rebundle_model::layout::{UPLOAD_PLACES, UploadKey};
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Coverage, Problem, ProblemKind};
 
 use crate::checksums::{self, Recorded};
+use crate::known::Examined;
 use crate::steps::{concurrently, scanning};
 use crate::stores::{Buckets, footer, inputs, store_problem};
 use crate::vouching::{self, Witness};
 use crate::{
-    File, Survey, Version, blocks, columns, counting, coverage, datasets, lookups, names, precheck,
+    File, Survey, Version, blocks, columns, counting, coverage, datasets, known, lookups, names,
 };
 
 /// The version that appending makes. A file that is listed again is there once.
@@ -100,13 +101,13 @@ fn place(file: &SourceFile) -> (&str, &str) {
 /// the listing, with new files' checksums, and unsure of the blocks that nothing accounts for.
 /// With it comes what the version's censuses need.
 ///
-/// Files that `previous` lists just so are not read again, but for one in each bucket.
+/// Files that `previous` lists just so are not read again, but for one in each bucket. Nor are those with `facts`.
 pub async fn check_listing(
     access: &dyn Buckets,
     import: &Import,
     previous: Option<&Import>,
     flags: ImportFlags,
-    found: Option<&Precheck>,
+    facts: Vec<FileFacts>,
 ) -> anyhow::Result<(Listing, Recount)> {
     let Import { columns, block_column, listing } = import;
     if let Some((_, key)) = listing.files.iter().map(place).duplicates().next() {
@@ -148,7 +149,9 @@ pub async fn check_listing(
 
     let buckets = new.iter().chain(&kept).unique_by(|input| &input.file.bucket).cloned().collect();
     concurrently(buckets, || (), may_read).await?;
-    let read = concurrently(new, || (), |input| read_footer(input, block_column.clone())).await?;
+    let examined = known::confirm(&new, known::among(facts, &new, block_column).await).await;
+    let read = |(input, examined)| read_footer(input, examined, block_column.clone());
+    let read = concurrently(new.into_iter().zip(examined).collect(), || (), read).await?;
     let survey = Survey::default();
     let bound = |(file, bounds): (File, Option<BlockRange>)| {
         let (column, name) = (blocks::column(columns, block_column), block_column.clone());
@@ -159,7 +162,9 @@ pub async fn check_listing(
             } else if flags.vouch && bounds.is_some() {
                 return Ok((file, bounds));
             }
-            let bounds = survey.add(&file.name, file.input.clone(), bounds, column, &name).await?;
+            let bounds = survey
+                .add(&file.name, file.input.clone(), (bounds, file.counts()), column, &name)
+                .await?;
             Ok((file, bounds))
         }
     };
@@ -188,10 +193,7 @@ pub async fn check_listing(
     if !is_lookup {
         crate::mark_counted(&mut files, &[]).await?;
     }
-    let new = files.iter().filter(|it| it.schema.is_some()).map(|it| &it.input.file);
-    let found = precheck::of(found, new);
-    let version =
-        Version { access, files: &files, columns, block_column, coverage: &coverage, found };
+    let version = Version { access, files: &files, columns, block_column, coverage: &coverage };
     version.check(previous, flags, &()).await?;
     let mut checked: HashMap<_, _> =
         files.iter().map(|it| (place(&it.input.file), &it.input.file)).collect();
@@ -284,12 +286,16 @@ async fn may_read(Input { store, file }: Input) -> anyhow::Result<()> {
 /// The file with its schema, and its blocks if it has statistics.
 async fn read_footer(
     input: Input,
+    examined: Option<Examined>,
     block_column: String,
 ) -> anyhow::Result<(File, Option<BlockRange>)> {
     let mut file = File::kept(input);
     let SourceFile { rows, etag, .. } = &file.input.file;
     if etag.is_empty() || etag.contains(['*', ',']) {
         return Err(untrue(&file, "is not listed with its ETag").into());
+    } else if let Some(examined) = examined {
+        let bounds = examined.facts.stated;
+        return Ok((examined.into_file(file.name, file.input), bounds));
     }
     let footer = footer(&file.input).await.map_err(|problem| match problem.kind {
         ProblemKind::Conflict => problem.hint(HINT),

@@ -18,8 +18,8 @@ use crate::{File, blocks};
 
 /// The entries of one pass. The tree that holds them takes up to twice as much.
 const PASS_BYTES: usize = 128 << 20;
-/// Imports take turns, so that the bound holds for the process.
-static TURN: Semaphore = Semaphore::const_new(1);
+/// Passes share that, so that the bound holds for the process.
+static ROOM: Semaphore = Semaphore::const_new(PASS_BYTES);
 
 /// In order of block.
 pub type Entries<K, V> = BTreeMap<(u64, K), V>;
@@ -94,10 +94,13 @@ impl Passes<'_> {
         tally: T,
         mut visit: impl FnMut(&Entries<T::Key, T::Value>) -> Result<(), Problem>,
     ) -> anyhow::Result<()> {
-        let room = PASS_BYTES / size_of::<((u64, T::Key), T::Value)>();
+        let entry_bytes = size_of::<((u64, T::Key), T::Value)>();
+        let room = PASS_BYTES / entry_bytes;
+        let rows = self.files.iter().map(|it| it.input.file.rows).fold(0, u64::saturating_add);
+        let most = rows.min(room as u64) as u32 * entry_bytes as u32;
         let mut wanted = Arc::new(wanted.clone());
         while let Some(blocks) = wanted.hull() {
-            let _turn = TURN.acquire().await?;
+            let _turn = ROOM.acquire_many(most).await?;
             let pass = Arc::new(Mutex::new(Pass::<T> { entries: Entries::new(), blocks, room }));
             let bounds = |place: &usize| self.files[*place].input.file.blocks;
             let places = (0..self.files.len()).filter(|place| wanted.overlaps(bounds(place)));

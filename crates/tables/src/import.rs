@@ -3,6 +3,7 @@
 //! Every file is inspected, and the set as a whole, before the one request that changes the table.
 //! So a bad file leaves the source as it was.
 
+mod ahead;
 mod copy;
 mod csv;
 mod cut;
@@ -18,24 +19,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use itertools::Itertools;
-use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest, StoredFile};
-use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
+use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest};
+use rebundle_model::api::tables::{Import, ImportFlags, TableSummary, Tip};
+use rebundle_model::layout::UploadKey;
 use rebundle_model::schema::CsvType;
 use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
-use rebundle_model::{BlockRange, BlockSet, Problem, TableName, size};
+use rebundle_model::{BlockRange, BlockSet, Problem, ProblemKind, TableName, size};
+use rebundle_sources::checksums::Recorded;
 use rebundle_sources::draft::{self, Found};
 use rebundle_sources::kept_rows::refuse_short_export;
 use rebundle_sources::names::reaches;
+use rebundle_sources::stores::footer;
+use rebundle_sources::tip::is_beyond;
 use serde::Serialize;
 
+use self::ahead::Ahead;
 use self::cut::Cut;
-pub use self::destination::Destination;
+pub use self::destination::{Destination, Place};
 use self::overlap::Source;
-use crate::steps::Progress;
+use crate::steps::{Progress, concurrently};
 
 /// A worker's draft repeats each file's projection in one request and one answer. With more, the
 /// command makes the draft itself.
 const MAX_PROJECTION_BYTES: usize = 16 << 20;
+
+/// With more, the cost is in the files anyway.
+const MAX_FILES_AT_TIP: usize = 1000;
 
 /// Where the files are, and the [`DraftOptions`].
 #[derive(Clone, Debug, Default)]
@@ -114,11 +123,47 @@ pub async fn import(
     progress: &dyn Progress,
 ) -> anyhow::Result<Imported> {
     let ImportFlags { append, from_block, .. } = options.draft.flags;
+    let mut seen = None;
+    if (append || from_block.is_some())
+        && let Some((revision, Tip { import, from })) = cluster.tip(table).await?
+    {
+        let source = Present { revision, version: Some(import), tip_from: Some(from) };
+        let outcome = add_to(cluster, (table, source), options, progress).await;
+        // Only the whole source can refuse.
+        if !problem_of(&outcome)
+            .is_some_and(|it| matches!(it.kind, ProblemKind::Invalid | ProblemKind::Conflict))
+        {
+            return outcome;
+        }
+        seen = Some(revision);
+    }
+    let (revision, version) = cluster.current(table).await?;
+    let source = Present { revision: seen.unwrap_or(revision), version, tip_from: None };
+    add_to(cluster, (table, source), options, progress).await
+}
+
+/// What an import knows of its source.
+#[derive(Clone)]
+struct Present {
+    /// That of the tables, from before the files were found.
+    revision: u64,
+    version: Option<Import>,
+    /// The version has only the files that matter from this block on.
+    tip_from: Option<u64>,
+}
+
+async fn add_to(
+    cluster: &impl Destination,
+    source: (&TableName, Present),
+    options: &ImportOptions,
+    progress: &dyn Progress,
+) -> anyhow::Result<Imported> {
+    let ImportFlags { append, from_block, .. } = options.draft.flags;
     let mut cut = None;
-    let mut outcome = attempt(cluster, table, options, (&mut cut, None), progress).await;
+    let mut outcome = attempt(cluster, source.clone(), options, (&mut cut, None), progress).await;
     // Only an append that is refused pays for reading its overlap.
     if let Some(refused) = refusal_of_copies(&outcome).filter(|_| append && from_block.is_none()) {
-        outcome = attempt(cluster, table, options, (&mut cut, Some(&refused)), progress).await;
+        outcome = attempt(cluster, source, options, (&mut cut, Some(&refused)), progress).await;
     }
     match refusal_of_copies(&outcome).zip(cut) {
         Some((refused, cut)) => Err(cut.explain(refused, from_block.is_some()).into()),
@@ -126,25 +171,52 @@ pub async fn import(
     }
 }
 
+fn problem_of(outcome: &anyhow::Result<Imported>) -> Option<&Problem> {
+    let error = outcome.as_ref().err()?;
+    match error.downcast_ref() {
+        Some(rebundle_client::Error::Refused(problem)) => Some(problem),
+        _ => error.downcast_ref(),
+    }
+}
+
 /// One that `--allow-duplicates` would lift.
 fn refusal_of_copies(outcome: &anyhow::Result<Imported>) -> Option<Problem> {
-    let error = outcome.as_ref().err()?;
-    let problem = match error.downcast_ref() {
-        Some(rebundle_client::Error::Refused(problem)) => problem,
-        _ => error.downcast_ref::<Problem>()?,
-    };
+    let problem = problem_of(outcome)?;
     problem.hint.as_ref()?.contains("--allow-duplicates").then(|| problem.clone())
+}
+
+fn before_the_tip() -> anyhow::Error {
+    Problem::conflict("the files reach back before the source's tip").into()
+}
+
+/// By their statistics, so that nothing is read or uploaded in vain.
+async fn refuse_before(from: u64, found: &[Found], block_column: &str) -> anyhow::Result<()> {
+    let look = |found: Found| {
+        let block_column = block_column.to_owned();
+        async move {
+            let footer = footer(&found.input()).await?;
+            let is_later = footer.block_bounds(&block_column).is_some_and(|it| it.start >= from);
+            (is_later || footer.rows() == 0).then_some(()).ok_or_else(before_the_tip)
+        }
+    };
+    match found.len() {
+        ..=MAX_FILES_AT_TIP => concurrently(found.to_vec(), || (), look).await.map(drop),
+        _ => Err(before_the_tip()),
+    }
 }
 
 /// Leaves the `cut` that it makes. An append that was `refused` for its copies drops its leading blocks.
 async fn attempt(
     cluster: &impl Destination,
-    table: &TableName,
+    (table, Present { revision, version: mut previous, tip_from }): (&TableName, Present),
     options: &ImportOptions,
     (cut, refused): (&mut Option<Cut>, Option<&Problem>),
     progress: &dyn Progress,
 ) -> anyhow::Result<Imported> {
-    let (revision, mut previous) = cluster.current(table).await?;
+    let tip = tip_from.and_then(|from| Some((from, previous.clone()?)));
+    let keys = previous.iter().flat_map(|it| &it.listing.files).map(|it| &it.key);
+    let listed = &keys.filter(|it| UploadKey::parse(it).is_some()).cloned().collect();
+    let place = Place { table, revision, listed };
     let earlier = previous.as_ref().map(|it| &it.block_column);
     let block_column = options.draft.block_column.as_ref().or(earlier);
     let is_lookup = block_column.is_some_and(|it| it == NO_BLOCK_COLUMN);
@@ -165,6 +237,12 @@ async fn attempt(
             None,
         ),
     };
+    if let Some((from, tip)) = &tip {
+        if options.flags.from_block.is_some_and(|it| it < *from) {
+            return Err(before_the_tip());
+        }
+        refuse_before(*from, &found, &tip.block_column).await?;
+    }
     let converted = (is_lookup && !is_snapshot).then(tempfile::tempdir).transpose()?;
     let mut chosen = csv::Choices::new();
     if let Some(folder) = converted.as_ref().map(|it| it.path()) {
@@ -188,7 +266,7 @@ async fn attempt(
         };
         let cut = cut.insert(Cut::at(from, source, found).await?);
         (found, passed_over) = (take(&mut cut.found), take(&mut cut.passed_over));
-        copies = cluster.place(table, (false, revision), take(&mut cut.copies), progress).await?;
+        copies = cluster.place(place, take(&mut cut.copies), progress).await?;
         let later = BlockRange { start: from, end: u64::MAX };
         retracted = previous.listing.coverage().trimmed().intersection(&later.into());
         let gone = previous.listing.retract(from, |it| reaches(it, from), copies.clone());
@@ -227,14 +305,20 @@ async fn attempt(
         && cut.is_none()
         && found.iter().map(|it| size::bytes(&it.projection)).sum::<usize>() <= MAX_PROJECTION_BYTES
     {
-        let files = found.into_iter().map(stored).collect();
-        cluster.draft(table, DraftRequest { bucket, files, options }).await?
+        let request =
+            DraftRequest { bucket, files: found.iter().map(Found::stored).collect(), options };
+        if !is_lookup {
+            let (recorded, mut new) = (Recorded::of(previous.as_ref()), request.clone());
+            new.files.retain(|it| recorded.find(&request.bucket, &it.key, &it.etag).is_none());
+            cluster.examine(table, new, progress).await?;
+        }
+        cluster.draft(table, request).await?
     } else {
-        let is_new = previous.is_none();
+        let ahead = Ahead::new(cluster, place, &options, progress);
         let is_replaced = !(options.flags.append || flags.replace || is_lookup || is_snapshot);
         let replaced = previous.as_ref().filter(|_| is_replaced).cloned();
         let (draft, files) =
-            draft::begin(cluster.buckets(), found, previous, &options, progress).await?;
+            draft::begin(cluster.buckets(), (found, &ahead), previous, &options, progress).await?;
         if let Some(old) = replaced.filter(|_| files.iter().any(draft::is_local)) {
             let new = draft::finish(
                 draft.clone(),
@@ -249,10 +333,13 @@ async fn attempt(
             // Nor can it see their manifests and partitions, which show what is one export.
             flags.allow_duplicates |= !is_snapshot;
         }
-        draft::finish(draft, cluster.place(table, (is_new, revision), files, progress).await?)
+        draft::finish(draft, ahead.place(files).await?)
     };
 
     let Draft { mut import, partial_columns, bundles_dropped, unplaced } = draft;
+    if tip.is_some_and(|(from, tip)| !is_beyond(&import, &tip, from, flags.from_block)) {
+        return Err(before_the_tip());
+    }
     cut.iter().for_each(|it| it.note_originals(&mut import.listing.files));
     for column in &mut import.columns {
         column.csv_type = chosen.get(&column.name).copied().or(column.csv_type);
@@ -275,13 +362,4 @@ async fn attempt(
         retracted,
         retracted_rows,
     })
-}
-
-fn stored(Found { meta, projection, .. }: Found) -> StoredFile {
-    StoredFile {
-        key: meta.location.into(),
-        bytes: meta.size,
-        etag: meta.e_tag.unwrap_or_default(),
-        projection,
-    }
 }

@@ -3,7 +3,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use rebundle_catalog_core::{Sabotage, Sabotaged};
-use rebundle_oracle::refreshes::{FIRST_SEED_WITH_REORGS, play, shrunk};
+use rebundle_oracle::refreshes::{FIRST_SEED_BESIDE_RERUNS, FIRST_SEED_WITH_REORGS, play, shrunk};
 
 /// `REBUNDLE_REFRESH_SEEDS=A:B` plays others.
 fn seeds() -> Range<u64> {
@@ -16,8 +16,22 @@ fn seeds() -> Range<u64> {
 fn a_refresh_leaves_each_recipes_rows_from_scratch_after_any_history() {
     let with_reorgs =
         (seeds().start / 2..seeds().end / 2).into_par_iter().map(|it| FIRST_SEED_WITH_REORGS + it);
-    let both = seeds().into_par_iter().chain(with_reorgs);
-    let all: Vec<_> = both.map(|seed| (seed, play(seed, Sabotaged(None)))).collect();
+    let scenes = play_all(seeds().into_par_iter().chain(with_reorgs));
+    assert!(scenes.contains_key("is unknown") && scenes.values().all(|it| *it > 0), "{scenes:#?}");
+}
+
+#[test]
+fn new_blocks_come_beside_a_rerun_and_no_bundle_goes_back() {
+    let scenes = play_all(seeds().into_par_iter().map(|it| FIRST_SEED_BESIDE_RERUNS + it));
+    let mut own = scenes
+        .iter()
+        .filter(|it| ["rerun", "ceded", "handed"].iter().any(|word| it.0.contains(word)));
+    assert!(scenes.contains_key("a bundle ceded") && own.all(|it| *it.1 > 0), "{scenes:#?}");
+}
+
+/// Gives the count of each scene.
+fn play_all(seeds: impl ParallelIterator<Item = u64>) -> BTreeMap<&'static str, u64> {
+    let all: Vec<_> = seeds.map(|seed| (seed, play(seed, Sabotaged(None)))).collect();
     let failed = Vec::from_iter(all.iter().filter(|it| it.1.violation.is_some()).map(|it| it.0));
     let show = |&seed: &u64| {
         let short = shrunk(seed, Sabotaged(None));
@@ -32,7 +46,7 @@ fn a_refresh_leaves_each_recipes_rows_from_scratch_after_any_history() {
     for (scene, count) in all.iter().flat_map(|(_, it)| &it.scenes) {
         *scenes.entry(*scene).or_default() += count;
     }
-    assert!(scenes.contains_key("is unknown") && scenes.values().all(|it| *it > 0), "{scenes:#?}");
+    scenes
 }
 
 #[test]

@@ -34,6 +34,9 @@ struct Kind {
     /// Give most functions stages
     #[arg(long)]
     stages: bool,
+    /// Append to the sources, and refresh beside the runs
+    #[arg(long, conflicts_with = "stages")]
+    appends: bool,
     /// Make the scheduler panic too, and not only the catalog
     #[arg(long)]
     panics: bool,
@@ -41,7 +44,11 @@ struct Kind {
 
 impl Kind {
     fn scenario(&self, seed: u64) -> Scenario {
-        let scenario = if self.stages { Scenario::with_stages(seed) } else { Scenario::new(seed) };
+        let scenario = match self {
+            Self { stages: true, .. } => Scenario::with_stages(seed),
+            Self { appends: true, .. } => Scenario::with_appends(seed),
+            _ => Scenario::new(seed),
+        };
         if self.panics { scenario.and_panics() } else { scenario }
     }
 }

@@ -18,6 +18,8 @@ pub enum RefreshEvent {
     GaveWay,
     KeptRunFromGoingBack,
     TakenOver,
+    Ceded,
+    CaughtUp,
 }
 
 impl Scenario {
@@ -69,6 +71,17 @@ impl Scenario {
             Deed::Refresh(name(LAST_REFRESH)),
         ];
         scenario.sequels = last.map(|it| vec![(0, it)]).into();
+        scenario
+    }
+
+    /// Likewise, but each import only adds blocks to the last bundle, which reruns and refreshes then both want.
+    pub fn with_appends(seed: u64) -> Self {
+        let mut scenario = Self::with_refreshes(seed);
+        for (_, deed) in scenario.deeds.iter_mut().chain(scenario.sequels.iter_mut().flatten()) {
+            if let Deed::Import { .. } = deed {
+                *deed = Deed::Append;
+            }
+        }
         scenario
     }
 }

@@ -98,6 +98,8 @@ pub enum Deed {
     Close(RunId),
     /// Of all that is made from the source.
     Refresh(RunId),
+    /// The source gets one more file in its last bundle, or else its first ones.
+    Append,
     /// Each edition has other files.
     Import {
         edition: u64,

@@ -90,11 +90,14 @@ impl Env<'_> {
                     Command::Withdraw { run, owner: None, up_to: None },
                 );
             }
-            Deed::Import { edition } => Edit::Import {
+            Deed::Import { .. } | Deed::Append => Edit::Import {
                 name: name(SOURCE),
-                import: PagedImport::new(source(self.scenario, edition))
-                    .expect("it is sound")
-                    .into(),
+                import: PagedImport::new(match deed {
+                    Deed::Import { edition } => source(self.scenario, edition),
+                    _ => appended(self.scenario, &self.catalog_state.records),
+                })
+                .expect("it is sound")
+                .into(),
                 stamps: Default::default(),
                 new_table: TableId(self.dice.uuid()),
                 data_bucket: "data".into(),
@@ -170,6 +173,25 @@ impl Env<'_> {
             self.users.deeds[index] = None;
         }
     }
+}
+
+/// The first edition, whose last bundle has one file of 20 blocks for each version.
+fn appended(scenario: &Scenario, records: &dyn rebundle_catalog_core::Records) -> Import {
+    let present =
+        rebundle_catalog_core::read::find_table(records, &name(SOURCE)).expect("it is readable");
+    let (mut import, last) = (source(scenario, 0), BundleId(scenario.bundles - 1).first_block());
+    let (mut files, model) = (import.listing.files.clone(), import.listing.files[0].clone());
+    files.retain(|it| it.blocks.start < last);
+    files.iter_mut().for_each(|it| it.blocks.end = it.blocks.end.min(last));
+    let starts = (last..).step_by(20).take(1 + present.map_or(0, |it| it.version.0 as usize));
+    files.extend(starts.map(|start| {
+        let (key, blocks) =
+            (format!("logs/tip/{start}.parquet"), BlockRange { start, end: start + 20 });
+        SourceFile { key, bytes: 50_000, rows: 50, blocks, ..model.clone() }
+    }));
+    let covered = BlockRange { start: 0, end: files[files.len() - 1].blocks.end };
+    import.listing = Listing::new(&rebundle_model::Coverage::exactly(covered.into()), files);
+    import
 }
 
 /// Some files are empty, some bundles have two, and some files reach into the next bundle.

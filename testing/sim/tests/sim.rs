@@ -106,7 +106,8 @@ fn a_stage_begun_before_its_input_is_durable_is_caught() {
 #[test]
 fn every_promise_holds_beside_refreshes() {
     let seeds = (SHARE.start..SHARE.end / 2).into_par_iter();
-    let outcomes: Vec<_> = seeds.map(|it| (it, simulate(&Scenario::with_refreshes(it)))).collect();
+    let both = |it| [Scenario::with_refreshes(it), Scenario::with_appends(it)];
+    let outcomes: Vec<_> = seeds.flat_map_iter(both).map(|it| (it.seed, simulate(&it))).collect();
     assert_eq!(violations(&outcomes), "");
     let events = outcomes.into_iter().flat_map(|(_, it)| it.refreshes);
     assert_eq!(events.collect::<BTreeSet<_>>(), RefreshEvent::iter().collect());

@@ -164,7 +164,7 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                 };
                 Some(ToCheck { files, is_read, is_seen: false, comparison })
             }
-            Ruling::Answer(_) | Ruling::Refuse(_) => None,
+            Ruling::Answer(_) | Ruling::Refuse(_) | Ruling::Cede(_) => None,
         })
     }
 
@@ -195,6 +195,11 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
                 return Ok(answer);
             }
             (Ruling::Refuse(outcome), _) => (outcome, None),
+            (Ruling::Cede(by), _) => {
+                let (run, progress) = self.runs.get_mut(&job.run).expect("the run was ruled on");
+                progress.first_swap.get_or_insert(self.tables[&run.opened.table].version);
+                (Outcome::Superseded { by }, None)
+            }
             (Ruling::Swap { .. }, Verdict::Bad(why)) => {
                 (Outcome::Failed { reason: why.clone() }, None)
             }
@@ -339,7 +344,10 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
             if let Some(TableKind::Target(target)) =
                 self.tables.get_mut(&run.opened.table).map(|it| &mut it.kind)
             {
-                target.turn += u64::from(run.repairs.is_none() && run.remakes.is_none());
+                // Until its end, a rerun changes the recipes of only the bundles that it swaps.
+                let is_under_way = run.is_rerun() && progress.settled < run.bundles.len();
+                target.turn +=
+                    u64::from(run.repairs.is_none() && run.remakes.is_none() && !is_under_way);
             }
             if let Some(history) = self.histories.get_mut(&run.opened.table) {
                 history.take_effect(run.opened.seq);

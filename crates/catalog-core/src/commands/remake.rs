@@ -33,8 +33,9 @@ use crate::{Records, Result};
 
 impl Terms {
     pub(crate) fn of(remaking: &Remaking, by: RunSeq) -> Self {
-        let recipe = remaking.steps.iter().rev().map(|it| it.run).collect();
-        Self { remade: Remade { by, recipe }, premise: remaking.premise }
+        let recipe = remaking.steps.iter().rev().map(|it| it.run).collect_vec();
+        let beside = remaking.beside.iter().copied().filter(|it| *it > recipe[0]).collect();
+        Self { remade: Remade { by, recipe, beside }, premise: remaking.premise }
     }
 
     /// What a job comes to if its bundle's rows or recipe may no longer be as planned.
@@ -44,6 +45,13 @@ impl Terms {
         let by = swapper.or((target.turn != self.premise.turn).then_some(&target.newest_run))?;
         Some(Outcome::Superseded { by: by.clone() })
     }
+}
+
+/// Whether a refresh has made these rows beside a `run`, from later input than that has. The run cedes their
+/// bundle, and still claims it, so the next refresh gives it the run's function.
+pub(crate) fn is_ceded(run: &Run, held: &Held) -> bool {
+    let remade = held.content.as_ref().and_then(|it| it.remade.as_ref());
+    remade.is_some_and(|it| it.beside.contains(&run.opened.seq))
 }
 
 /// Its commits would not land.
@@ -138,7 +146,7 @@ pub(crate) fn note_removal(txn: &mut Txn, history: &History, held: &Held) -> Res
     if recipe.is_empty() {
         return Ok(());
     }
-    note(txn, (history.table, bundle), None, &Remade { by: held.seq, recipe })
+    note(txn, (history.table, bundle), None, &Remade { by: held.seq, recipe, beside: Vec::new() })
 }
 
 pub(super) fn note(

@@ -55,7 +55,7 @@ pub(crate) fn remove_left_behind(txn: &mut Txn, run: &Run, table: &mut Table) ->
     let due = due.difference(&BundleSet::covering(newer.map(|it| it.blocks)));
     // The absence is this run's, so it ends with an undo of that.
     let age = History::load(txn, table.id)?.age(run.opened.seq);
-    let remade = Remade { by: run.opened.seq, recipe: vec![age] };
+    let remade = Remade { by: run.opened.seq, recipe: vec![age], beside: Vec::new() };
     due.iter().try_for_each(|it| remake::note(txn, (table.id, it), None, &remade))?;
     take(txn, table, &due.intersection(&coverage::of(txn, table)?.blocks.bundles())).map(drop)
 }

@@ -154,7 +154,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let other_digests = &redo::digests(txn, redo, request, other_digests)?;
             let input = |pin, request: &Open| match redo {
                 Some(redo) => redo_sources::input(txn, redo, other_digests, pin, request),
-                None => inputs::input(txn, pin, &request.bundles, &request.target),
+                None => inputs::input(txn, pin, request),
             };
             let (mut inputs, mut whole) = (Vec::new(), Vec::new());
             for source in sources {

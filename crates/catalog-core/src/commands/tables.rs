@@ -52,7 +52,15 @@ pub struct PagedImport {
 }
 
 impl PagedImport {
-    pub fn new(Import { columns, block_column, listing }: Import) -> Result<Self> {
+    pub fn new(import: Import) -> Result<Self> {
+        Self::after(&[], import)
+    }
+
+    /// Its files follow those of the source's pages `before` its [tip](crate::tip).
+    pub fn after(
+        before: &[PageRef],
+        Import { columns, block_column, listing }: Import,
+    ) -> Result<Self> {
         if block_column != NO_BLOCK_COLUMN && !columns.iter().any(|it| it.name == block_column) {
             return Err(Problem::invalid(format!(
                 "the files have no block column `{block_column}`"
@@ -67,7 +75,7 @@ impl PagedImport {
         }
         let uploads =
             files.iter().filter_map(|it| Some(UploadKey::parse(&it.key)?.digest)).collect();
-        let files = Tree::new(Listing::new(&coverage, files).files);
+        let files = Tree::after(before, Listing::new(&coverage, files).files);
         Ok(Self {
             columns,
             block_column,

@@ -49,7 +49,7 @@ pub(crate) fn input(
 ) -> Result<Input> {
     let (origin, name) = (&redone(records, redo)?, &pin.name);
     let then = input_of(records, origin, name)?;
-    let now = inputs::input(records, pin, &request.bundles, &request.target)?;
+    let now = inputs::input(records, pin, request)?;
     let hashes = hashes(&origin.digest).chain(other_digests.iter().map(String::as_str)).collect();
     let change = Change { records, origin, name, then: then.as_ref(), hashes };
     // An update's own change is found in the basis.

@@ -13,6 +13,7 @@ use rangemap::RangeMap;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BundleId, BundleSet, RunId, RunSeq, TableId};
 
+use crate::state::ancestry::unite;
 use crate::state::marks::{MarkMap, overlap};
 use crate::state::records::Table;
 use crate::state::remakes::Remade;
@@ -50,6 +51,8 @@ pub(crate) struct Bases {
     runs: RangeMap<u64, Vec<RunSeq>>,
     /// With the remakes themselves, which know what was read.
     makers: RangeMap<u64, Vec<RunSeq>>,
+    /// For each rerun, the bundles that remakes have made beside it.
+    beside: BTreeMap<RunSeq, BundleSet>,
 }
 
 impl History {
@@ -283,7 +286,14 @@ impl History {
 
     pub(crate) fn bases(&self, held: &[Extent]) -> Bases {
         let remade = held.iter().filter_map(Extent::remade).map(|it| (it.by, it)).collect();
-        self.bases_with(self.marks(held, Extent::maker), &remade)
+        let mut beside = BTreeMap::new();
+        for (remade, blocks) in held.iter().filter_map(|it| Some((it.remade()?, it.blocks))) {
+            remade
+                .beside
+                .iter()
+                .for_each(|it| unite(&mut beside, *it, &BundleSet::covering([blocks])));
+        }
+        Bases { beside, ..self.bases_with(self.marks(held, Extent::maker), &remade) }
     }
 
     /// A remake among the `makers` themselves is not replaced by its recipe.
@@ -309,7 +319,7 @@ impl History {
         };
         let runs =
             bases.iter().map(|(it, basis)| (it.clone(), basis.iter().flat_map(of_users).collect()));
-        Bases { runs: runs.collect(), makers: bases }
+        Bases { runs: runs.collect(), makers: bases, beside: BTreeMap::new() }
     }
 
     /// Of those of `bundles` that the table had at `version`.
@@ -328,6 +338,10 @@ impl Bases {
     /// The run or remake that wrote each range's rows whole.
     pub fn lowest_makers(&self) -> impl Iterator<Item = (BlockRange, RunSeq)> {
         ranges(&self.makers).map(|(blocks, makers)| (blocks, makers[makers.len() - 1]))
+    }
+
+    pub fn made_beside(&self) -> &BTreeMap<RunSeq, BundleSet> {
+        &self.beside
     }
 
     pub fn of(&self, bundle: BundleId) -> &[RunSeq] {

@@ -8,9 +8,10 @@
 
 use std::collections::BTreeSet;
 
+use rebundle_model::catalog_link::Open;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
-use rebundle_model::{BUNDLE_BLOCKS, BundleSet, Problem, TableId, TableName};
+use rebundle_model::{BUNDLE_BLOCKS, BundleSet, Problem, TableId};
 
 use crate::lineage::half_rewritten::Leftover;
 use crate::lineage::history::History;
@@ -139,13 +140,9 @@ pub(crate) fn is_withdrawn(
     Ok(records.find(&keys::last_withdrawal(import))?.is_some_and(|it| it > version.0))
 }
 
-/// What a run over `bundles` reads of a source. Refused where that is half rewritten.
-pub(crate) fn input(
-    records: &dyn Records,
-    pin: &TablePin,
-    bundles: &BundleSet,
-    target: &TableName,
-) -> Result<Input> {
+/// What a run reads of a source. Refused where that is half rewritten.
+pub(crate) fn input(records: &dyn Records, pin: &TablePin, request: &Open) -> Result<Input> {
+    let Open { bundles, target, .. } = request;
     let source = records.require(&keys::table(pin.id))?;
     let is_staged = stages::stands_for(records, &source, &pin.name)?
         && source.name.namespace() == target.namespace();
@@ -163,7 +160,10 @@ pub(crate) fn input(
     }
     let history = History::load(records, pin.id)?;
     let is_update = source.name == *target;
-    let is_excused = |it: &Leftover| is_update && it.is_of_an_update(&history);
+    // Each bundle is marked with the rows that it read, and so is made again once those runs have replaced them.
+    let ahead_of = request.remaking().map_or(&[][..], |it| &it.ahead_of);
+    let is_excused =
+        |it: &Leftover| is_update && it.is_of_an_update(&history) || ahead_of.contains(&it.run);
     // The inner error is the refusal.
     let read = |version| -> Result<Result<_>> {
         let held = summaries::at(records, &source, version, bundles)?;

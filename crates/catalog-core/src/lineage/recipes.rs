@@ -66,7 +66,16 @@ pub(crate) fn onwards(start: u64) -> BundleSet {
 }
 
 pub(crate) fn of(records: &dyn Records, history: &History) -> Result<Recipes> {
-    let runs = standing(records, history)?;
+    without(records, history, &BTreeSet::new())
+}
+
+/// As if the `ignored` runs had committed nothing.
+pub(crate) fn without(
+    records: &dyn Records,
+    history: &History,
+    ignored: &BTreeSet<RunSeq>,
+) -> Result<Recipes> {
+    let runs = standing(records, history, ignored)?;
     let choices = records.all(keys::choices(history.table))?;
     let mut choices = choices.iter().sorted_by_key(|it| it.place()).peekable();
     let unrecorded = runs.iter().filter(|it| it.recipe.asked.is_none()).map(|it| it.span().end);
@@ -96,12 +105,16 @@ pub(crate) fn of(records: &dyn Records, history: &History) -> Result<Recipes> {
 }
 
 /// Oldest first.
-fn standing<'a>(records: &dyn Records, history: &'a History) -> Result<Vec<Standing<'a>>> {
+fn standing<'a>(
+    records: &dyn Records,
+    history: &'a History,
+    ignored: &BTreeSet<RunSeq>,
+) -> Result<Vec<Standing<'a>>> {
     let loaded = load::runs(records, history.standing().map(|(it, _)| &it.run))?;
     let (mut runs, mut overwritten) = (Vec::new(), BundleSet::default());
     for (writer, recipe) in history.standing().filter(|(_, it)| !it.is_repair) {
         let (run, progress) = &loaded[&writer.run];
-        if progress.first_swap.is_some() {
+        if progress.first_swap.is_some() && !ignored.contains(&writer.seq) {
             let wrote = reach::of(records, &writer.run, run, progress)?;
             let replaced = wrote.union(&overwritten);
             if !recipe.is_update {

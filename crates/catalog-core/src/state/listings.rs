@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::layout::Digest;
 use rebundle_model::table::{SourceFile, TableVersion};
-use rebundle_model::{BlockRange, BundleSet, TableId};
+use rebundle_model::{BlockRange, BundleSet, Problem, TableId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -29,7 +29,9 @@ pub enum Page {
 }
 
 /// A page, and what the files beneath it come to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
 pub struct PageRef {
     /// Zero for a page of files.
     height: u8,
@@ -83,11 +85,17 @@ impl Page {
 }
 
 impl Tree {
-    pub fn new(files: Vec<SourceFile>) -> Self {
+    /// The tree of the files beneath the stored pages `before`, as [`split`] gave them, and then of these.
+    pub fn after(mut before: &[PageRef], files: Vec<SourceFile>) -> Self {
         let mut pages = BTreeMap::new();
         let files = files.into_iter().map(|file| (xxh3_64(file.key.as_bytes()), file));
         let mut level = paged(files.collect(), |it| Page::Files(it).add_to(&mut pages));
-        while level.len() > 1 {
+        while level.len() > 1 || !before.is_empty() {
+            let siblings;
+            (before, siblings) =
+                before.split_at(before.partition_point(|it| it.height > level[0].1.height));
+            // None of them ended its parent, and none will.
+            level.splice(..0, siblings.iter().map(|it| (1, *it)));
             level = paged(level, |it| Page::Pages(it).add_to(&mut pages));
         }
         Self { root: level[0].1, pages }
@@ -133,8 +141,12 @@ impl Tree {
             txn.preload(level.iter().map(|it| keys::page_use(table, it.id)))?;
             for PageRef { id, .. } in std::mem::take(&mut level) {
                 if txn.find(&keys::page_use(table, id))?.is_none() {
-                    level.extend(self.pages[&id].children());
-                    files.extend(self.pages[&id].files());
+                    let amended = || {
+                        Problem::unavailable("the source's files were given checksums meanwhile")
+                    };
+                    let page = self.pages.get(&id).ok_or_else(amended)?;
+                    level.extend(page.children());
+                    files.extend(page.files());
                 }
             }
         }
@@ -220,12 +232,44 @@ pub(crate) fn files(
     table: TableId,
     version: TableVersion,
 ) -> Result<Vec<SourceFile>> {
-    let (mut level, mut files) =
-        (vec![records.require(&keys::listing(table, version))?], Vec::new());
+    files_beneath(records, table, records.require(&keys::listing(table, version))?)
+}
+
+pub fn files_beneath(
+    records: &dyn Records,
+    table: TableId,
+    page: PageRef,
+) -> Result<Vec<SourceFile>> {
+    let (mut level, mut files) = (vec![page], Vec::new());
     while !level.is_empty() {
         (level, files) = open(records, table, level.iter())?;
     }
     Ok(files)
+}
+
+/// The last files of a retained version, from the start of a page on: at least so many, and all of so many
+/// blocks. Before them come the pages that have the others, in order.
+pub(crate) fn split(
+    records: &dyn Records,
+    table: TableId,
+    version: TableVersion,
+    (files, blocks): (u64, u64),
+) -> Result<(Vec<PageRef>, Vec<SourceFile>)> {
+    let root = records.require(&keys::listing(table, version))?;
+    let (mut before, mut after) = (Vec::new(), vec![root]);
+    while after[0].height > 0 {
+        let (mut children, _) = open(records, table, after.drain(..1).as_slice().iter())?;
+        let mut left: u64 = children.iter().chain(&after).map(|it| it.files).sum();
+        let is_spare = |it: &&PageRef| {
+            left -= it.files;
+            left >= files && it.blocks.end <= root.blocks.end.saturating_sub(blocks)
+        };
+        let spare = children[..children.len() - 1].iter().take_while(is_spare).count();
+        before.extend(children.drain(..spare));
+        after.splice(..0, children);
+    }
+    let files = after.into_iter().map(|it| files_beneath(records, table, it));
+    Ok((before, files.collect::<Result<Vec<_>>>()?.concat()))
 }
 
 /// Those of [`files`] that overlap `blocks`, and all of a lookup's, which have none. It opens no other page.
@@ -282,4 +326,47 @@ fn open<'a>(
         }
     }
     Ok((children, files))
+}
+
+#[cfg(test)]
+mod tests {
+    use rebundle_model::api::drafts::StoredFile;
+
+    use super::*;
+
+    fn file(number: u64) -> SourceFile {
+        let stored =
+            StoredFile { key: number.to_string(), bytes: 1, etag: "e".into(), projection: None };
+        SourceFile {
+            blocks: BlockRange { start: number * 100, end: number * 100 + 100 },
+            ..stored.unread("b")
+        }
+    }
+
+    #[test]
+    fn a_tree_that_is_made_from_its_tip_is_the_one_that_all_its_files_give() {
+        let (table, version) = (TableId(Default::default()), TableVersion(1));
+        for count in [1, 40, 300, 1500, 2100, 40_000] {
+            let old = Tree::after(&[], (0..count).map(file).collect());
+            let pages = old
+                .pages
+                .iter()
+                .map(|(id, it)| (keys::page(table, *id).into(), serde_json::to_vec(it).unwrap()));
+            let root =
+                (keys::listing(table, version).into(), serde_json::to_vec(&old.root).unwrap());
+            let records: BTreeMap<String, Vec<u8>> = pages.chain([root]).collect();
+            let (before, tip) = split(&records, table, version, (64, 4000)).unwrap();
+            let first = before.iter().map(|it| it.files).sum();
+            assert_eq!(tip, Vec::from_iter((first..count).map(file)));
+            assert!((count.min(64)..64 + MAX_ENTRIES as u64).contains(&(count - first)));
+            for end in [count.saturating_sub(50).max(1), count, count + 1, count + 3000] {
+                let new = Tree::after(&before, (first..end).map(file).collect());
+                assert_eq!(
+                    new.root,
+                    Tree::after(&[], (0..end).map(file).collect()).root,
+                    "{count} to {end}"
+                );
+            }
+        }
+    }
 }

@@ -27,6 +27,9 @@ pub struct Remade {
     pub by: RunSeq,
     /// Users' runs, newest first.
     pub recipe: Vec<RunSeq>,
+    /// The newer runs that were at work on its table. They cede these rows' bundle.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub beside: Vec<RunSeq>,
 }
 
 /// What a remake's commits are held to.

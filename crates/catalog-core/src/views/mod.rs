@@ -4,3 +4,4 @@ pub mod fates;
 pub mod read;
 pub mod refresh;
 pub mod repairs;
+pub mod tip;

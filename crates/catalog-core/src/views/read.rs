@@ -41,15 +41,15 @@ pub const EVERY_BUNDLE: Range<BundleId> = BundleId(0)..BundleId(u64::MAX);
 pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
     let table = table(records, name)?;
     let coverage = coverage::of(records, &table)?;
-    let (written, stale) = match table.kind {
-        TableKind::Imported(_) => (Vec::new(), Vec::new()),
+    let (written, stale, made_beside) = match table.kind {
+        TableKind::Imported(_) => Default::default(),
         TableKind::Target(_) => {
             let held = summaries::current(records, &table)?;
             let history = History::load(records, table.id)?;
             let bases = history.bases(&held);
             let written = written(records, &history, &bases, &held)?;
             let stale = stale::stale(records, &table, &history, &bases)?;
-            (written, stale)
+            (written, stale, super::refresh::made_beside(&history, &bases))
         }
     };
     let (partial, blocks) = (coverage.partial(), coverage.trimmed());
@@ -64,6 +64,7 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
         unverified: checksums::unverified(records, &table)?,
         written,
         stale,
+        made_beside,
         checks: checks::kept(records, &table)?,
         declared: declarations(records, table.id)?,
         iceberg: None,
@@ -104,6 +105,29 @@ pub fn listing(
     let coverage = coverage::at(records, &table, version, &summaries::every_bundle())?;
     let files = held.into_iter().filter_map(|held| held.content).flat_map(|content| content.files);
     Ok(Listing::new(&coverage, files.map(|file| file.as_source(data_bucket)).collect()))
+}
+
+/// Its [`listing`], with only the files that end after that block, and the rows of the whole table. Those are
+/// its present ones, unless it lists all files.
+pub fn listing_after(
+    records: &dyn Records,
+    (id, version): (TableId, TableVersion),
+    block: u64,
+    data_bucket: &str,
+) -> Result<(Listing, u64)> {
+    if block == 0 {
+        let all = listing(records, id, version, data_bucket)?;
+        let rows = all.files.iter().map(|it| it.rows).sum();
+        return Ok((all, rows));
+    }
+    let table = coverage::retained(records, id, version)?;
+    let coverage = match table.kind {
+        TableKind::Imported(_) => coverage::of_import(records, id, version)?,
+        TableKind::Target(_) => coverage::at(records, &table, version, &summaries::every_bundle())?,
+    };
+    let files =
+        files_in(records, (id, version), BlockRange { start: block, end: u64::MAX }, data_bucket)?;
+    Ok((Listing::new(&coverage, files), table.totals.rows))
 }
 
 /// Those of a version's files that overlap `blocks`. It costs no more on a larger table.

@@ -3,24 +3,26 @@
 use axum::extract::State;
 use rebundle_catalog_core::{Command, refresh};
 use rebundle_model::api::lineage::Lineage;
-use rebundle_model::api::refresh::StaleRange;
+use rebundle_model::api::refresh::{StaleQuery, StaleRange};
 use rebundle_model::refresh::{Amendment, PlanQuestion, RefreshPlan};
 use rebundle_model::{Problem, TableName};
-use rebundle_node::http::{Json, Path};
+use rebundle_node::http::{Json, Path, Query};
 use rebundle_node::{ApiResult, Caller, now};
 
 use crate::Shared;
 use crate::api::answer;
 
 /// List the blocks that a refresh may have to make, through any number of tables
-#[utoipa::path(get, path = "/api/v1/tables/{table}/stale", params(("table" = String, Path)),
+#[utoipa::path(get, path = "/api/v1/tables/{table}/stale", params(("table" = String, Path), StaleQuery),
     responses((status = OK, body = [StaleRange]), (status = "default", body = Problem)))]
 pub async fn stale(
     State(shared): State<Shared>,
     caller: Caller,
     Path(name): Path<TableName>,
+    Query(StaleQuery { at_work }): Query<StaleQuery>,
 ) -> ApiResult<Vec<StaleRange>> {
-    answer(&shared, &caller, move |records| refresh::stale(records, &name, now().wall)).await
+    let at_work = at_work.split_terminator(',').map(str::parse).collect::<Result<_, _>>()?;
+    answer(&shared, &caller, move |it| refresh::stale_beside(it, &name, now().wall, at_work)).await
 }
 
 /// List what each table is made from, and how much of it is stale

@@ -18,6 +18,7 @@ use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, ProblemKind};
 use rebundle_sources::kept_rows::{self, Change, Readers, Reorg};
 
 use super::forks::Versions;
+use super::ledger::Ledger;
 use crate::inspector::batches;
 use crate::{Shared, stored};
 
@@ -25,7 +26,7 @@ const QUESTIONS_AT_ONCE: usize = 128;
 
 /// They read with the importer's keys.
 #[derive(Clone, Copy)]
-pub struct Workers<'a>(pub &'a Shared, pub &'a (Option<KeyPair>, Asker));
+pub struct Workers<'a>(pub &'a Shared, pub &'a (Option<KeyPair>, Asker), pub &'a Ledger);
 
 /// The `changed` censuses are those of the new version, whose hashes have been recorded.
 pub async fn refuse_losses(
@@ -113,7 +114,7 @@ impl Workers<'_> {
         questions: Vec<Q>,
         merge: impl Fn(&mut Q::Facts, Q::Facts),
     ) -> Result<Q::Facts> {
-        let Self(shared, (keys, asker)) = self;
+        let Self(shared, (keys, asker), _) = self;
         let asks =
             questions.into_iter().map(|it| shared.inspector.send(keys.clone(), asker.clone(), it));
         let mut answers = stream::iter(Vec::from_iter(asks)).buffer_unordered(QUESTIONS_AT_ONCE);
@@ -127,6 +128,7 @@ impl Workers<'_> {
 
 impl Readers for Workers<'_> {
     async fn sum(&self, mut all: SumRows) -> Result<Summed> {
+        let mut recalled = self.2.recall_sums(&self.0.bucket, &mut all).await;
         let (files, blocks) = (take(&mut all.excerpt.files), take(&mut all.excerpt.blocks));
         let question = |files: Vec<SourceFile>| {
             let blocks =
@@ -134,7 +136,8 @@ impl Readers for Workers<'_> {
             SumRows { excerpt: Excerpt { files, blocks, ..all.excerpt.clone() }, ..all.clone() }
         };
         let questions = batches(files, |it| it.bytes).into_iter().map(question).collect();
-        self.ask_all(questions, Summed::merge).await
+        recalled.merge(self.ask_all(questions, Summed::merge).await?);
+        Ok(recalled)
     }
 
     /// A block's rows must meet in one worker, so unsorted files all go to the same.

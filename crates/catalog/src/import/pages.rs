@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::Shared;
 use crate::bucket::{Bucket, failed};
 
-const FOLDER: &str = "import-pages/";
+pub(super) const FOLDER: &str = "import-pages/";
 /// Longer than the check of an import, which a takeover begins again.
 const LIFE: Duration = Duration::from_hours(48);
 const PAGES_PER_USER: usize = 20 * MAX_PAGES;

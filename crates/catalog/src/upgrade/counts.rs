@@ -119,7 +119,7 @@ async fn round(shared: &Shared, import: TableId) -> Result<()> {
             let question = CountImport { import: pass.import.clone() };
             let found = shared.inspector.ask(Asker::Upkeep, question).await?;
             chains::record_hashes(
-                shared,
+                (shared, &Default::default()),
                 (None, Asker::Upkeep),
                 import,
                 &pass.import,

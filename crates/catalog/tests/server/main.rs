@@ -82,7 +82,7 @@ impl Cluster {
         let urls = [self.node.url().to_owned()];
         let scheduler = self.identity.settings(Role::Scheduler, &urls, &urls);
         let (catalogs, token) = (Catalogs::new(&scheduler).unwrap(), scheduler.token.unwrap());
-        catalogs.listing(sources[0].id, sources[0].version, &token).await.unwrap()
+        catalogs.listing((sources[0].id, sources[0].version, 0), &token).await.unwrap().0
     }
 
     /// The run of each snapshot that an Iceberg reader is given.

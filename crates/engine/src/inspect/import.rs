@@ -4,36 +4,27 @@ use rebundle_model::api::drafts::Draft;
 use rebundle_model::api::tables::Import;
 use rebundle_model::census::Recount;
 use rebundle_model::connection::StoreAccess;
-use rebundle_model::inspection::{
-    Abridged, CheckFooters, CheckImport, DraftImport, Precheck, PrecheckFiles,
-};
+use rebundle_model::inspection::{Abridged, CheckFooters, CheckImport, DraftImport};
 use rebundle_model::{Problem, ProblemKind};
 use rebundle_sources::steps::concurrently;
 use rebundle_sources::stores::{footer, inputs};
 
 pub async fn draft(store: &StoreAccess, question: DraftImport) -> anyhow::Result<Draft> {
-    rebundle_sources::draft::in_place(store, question.request, question.previous).await
+    rebundle_sources::draft::in_place(store, question.request, question.previous, question.facts)
+        .await
 }
 
 pub async fn check(
     store: &StoreAccess,
     question: CheckImport,
 ) -> anyhow::Result<(Abridged, Recount)> {
-    let CheckImport { import, previous, flags, found } = question;
+    let CheckImport { import, previous, flags, facts } = question;
     let import = import.whole(previous.as_ref());
     let (listing, recount) =
-        rebundle_sources::check_listing(store, &import, previous.as_ref(), flags, found.as_ref())
-            .await?;
+        rebundle_sources::check_listing(store, &import, previous.as_ref(), flags, facts).await?;
     let mut import = Import { listing, ..import };
     rebundle_sources::digits::mark_hex(store, &mut import, previous.as_ref()).await?;
     Ok((Abridged::new(import, previous.as_ref()), recount))
-}
-
-pub async fn precheck(
-    store: &StoreAccess,
-    question: PrecheckFiles,
-) -> anyhow::Result<Vec<Precheck>> {
-    Ok(Vec::from_iter(rebundle_sources::precheck::read(store, question).await))
 }
 
 pub async fn footers(store: &StoreAccess, question: CheckFooters) -> anyhow::Result<Vec<Problem>> {

@@ -22,7 +22,7 @@ use rebundle_model::inspection::{Inspection, Question};
 use rebundle_model::inspection_link::Encoded;
 use rebundle_model::slot_link::SlotSetup;
 use rebundle_sources::stores::store_problem;
-use rebundle_sources::{chains, digits, kept_rows, shared_values};
+use rebundle_sources::{chains, digits, examine, kept_rows, shared_values};
 use tokio::runtime::Handle;
 
 use crate::budget::Budget;
@@ -74,7 +74,9 @@ pub(crate) async fn inspect_with(
     match question.decode()? {
         Inspection::DraftImport(it) => answer(*it, |it| import::draft(&store, it)).await,
         Inspection::CheckImport(it) => answer(*it, |it| import::check(&store, it)).await,
-        Inspection::PrecheckFiles(it) => answer(it, |it| import::precheck(&store, it)).await,
+        Inspection::ExamineFiles(it) => {
+            answer(*it, |it| examine::files(&store, it, room.memory / 3)).await
+        }
         Inspection::CountImport(it) => answer(*it, |it| counts::import(&store, it)).await,
         Inspection::CompareCopies(it) => {
             answer(*it, |it| rebundle_sources::earlier_rows::compare(&store, it)).await

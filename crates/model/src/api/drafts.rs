@@ -1,5 +1,6 @@
 //! `POST /api/v1/tables/{table}/draft` takes a [`DraftRequest`], and answers with a [`Draft`]. A worker
-//! reads the files, and nothing changes.
+//! reads the files, and nothing changes. `POST /api/v1/tables/{table}/examined` takes one too, and only has
+//! them read.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +10,7 @@ use utoipa::ToSchema;
 use super::tables::{Import, ImportFlags};
 use crate::BlockRange;
 use crate::schema::Column;
-use crate::table::Projection;
+use crate::table::{Origin, Projection, SourceFile};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -18,6 +19,12 @@ pub struct DraftRequest {
     pub files: Vec<StoredFile>,
     #[serde(default)]
     pub options: DraftOptions,
+}
+
+impl DraftRequest {
+    pub fn unread_files(&self) -> Vec<SourceFile> {
+        self.files.iter().map(|it| it.unread(&self.bucket)).collect()
+    }
 }
 
 /// As a listing of its bucket shows it.
@@ -30,6 +37,34 @@ pub struct StoredFile {
     /// For a file of an Iceberg or Delta snapshot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub projection: Option<Box<Projection>>,
+}
+
+impl StoredFile {
+    pub fn of(SourceFile { key, bytes, etag, origin, .. }: &SourceFile) -> Self {
+        Self {
+            key: key.clone(),
+            bytes: *bytes,
+            etag: etag.clone(),
+            projection: origin.projection.clone(),
+        }
+    }
+
+    /// With no rows or blocks, since those are not known yet.
+    pub fn unread(&self, bucket: &str) -> SourceFile {
+        let Self { key, bytes, etag, projection } = self.clone();
+        let (blocks, origin) =
+            (BlockRange { start: 0, end: 0 }, Origin { projection, ..Origin::default() });
+        SourceFile {
+            bucket: bucket.into(),
+            key,
+            bytes,
+            rows: 0,
+            etag,
+            footer_crc: None,
+            blocks,
+            origin,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

@@ -2,7 +2,7 @@
 //!
 //! | Request | Body | Answer |
 //! |---|---|---|
-//! | `GET /api/v1/tables/{table}/stale` | | a list of [`StaleRange`] |
+//! | `GET /api/v1/tables/{table}/stale` | [`StaleQuery`] | a list of [`StaleRange`] |
 //! | `PUT /api/v1/refreshes/{run}` | [`RefreshRequest`] | [`RefreshStatus`], once it is accepted |
 //! | `GET /api/v1/refreshes/{run}` | [`WaitQuery`] | [`RefreshStatus`] |
 //! | `POST /api/v1/refreshes/{run}/cancel` | | [`RefreshStatus`], once recorded |
@@ -23,6 +23,14 @@ pub struct StaleRange {
     pub cause: String,
 }
 
+#[derive(Clone, Debug, Default, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct StaleQuery {
+    /// The runs that have not ended, with commas between. Any other that is unfinished counts as stopped.
+    pub at_work: String,
+}
+
 /// The same ID with an equal body attaches to the refresh. With another body it is refused.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -38,6 +46,9 @@ pub struct RefreshRequest {
     /// Lets a table lose nine tenths of its rows, or more.
     #[serde(default)]
     pub allow_shrink: bool,
+    /// Only give the functions of reruns that are done to the bundles of these tables that were made beside them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub catch_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
@@ -46,6 +57,8 @@ pub struct RefreshRequest {
 pub struct WaitQuery {
     /// Hold the answer until the refresh ends, for at most this long.
     pub wait_ms: u64,
+    /// Also answer once every table that is not blocked has the new blocks.
+    pub until_extended: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -61,8 +74,20 @@ pub struct RefreshStatus {
     /// It is an [apply](super::apply), whose own status says more.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_apply: bool,
+    /// The earlier refresh with the same request that does what this one has left until other runs have ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub continued_by: Option<RunId>,
     #[serde(flatten)]
     pub progress: Refreshed,
+}
+
+impl RefreshStatus {
+    /// Whether all that is left to do waits for other runs, and keeps no new block from any table.
+    pub fn is_extended(&self) -> bool {
+        let states = || self.progress.tables.iter().map(|it| it.state);
+        states().any(|it| it == TableState::Extended)
+            && states().all(|it| !matches!(it, TableState::Waiting | TableState::Running))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -88,11 +113,14 @@ pub struct TableRefresh {
     /// Blocks that only some of its inputs have yet. They are not due.
     pub later: BlockSet,
     pub blocked_by: Option<Problem>,
+    /// Which runs it waits for, and why.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waits_for: Option<String>,
 }
 
 impl TableRefresh {
     pub fn waiting(table: TableName) -> Self {
-        let (bundles, unchanged, spared, runs, later, blocked_by) = Default::default();
+        let (bundles, unchanged, spared, runs, later, blocked_by, waits_for) = Default::default();
         Self {
             table,
             state: TableState::Waiting,
@@ -102,6 +130,7 @@ impl TableRefresh {
             runs,
             later,
             blocked_by,
+            waits_for,
         }
     }
 }
@@ -113,6 +142,8 @@ pub enum TableState {
     /// It is stale, or something is writing it or its inputs.
     Waiting,
     Running,
+    /// It has the new blocks. Its other bundles are left until runs on it or above it have ended.
+    Extended,
     Fresh,
     Blocked,
 }

@@ -66,6 +66,9 @@ pub struct TableDetail {
     pub written: Vec<Written>,
     /// Bundles whose inputs have changed since they were made, or that a run left half rewritten.
     pub stale: Vec<Stale>,
+    /// The reruns beside which a refresh has made bundles that still have an older function.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub made_beside: Vec<RunId>,
     /// What binds its later runs, refreshes and publishes.
     #[serde(default)]
     pub checks: Checks,
@@ -158,6 +161,14 @@ pub struct Import {
 }
 
 /// The import that made this version.
+/// A large source, with only the files that an append of later blocks is checked against.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Tip {
+    pub import: Import,
+    /// No new file may begin before this block.
+    pub from: u64,
+}
+
 impl TryFrom<TableFiles> for Import {
     type Error = Problem;
 

@@ -131,13 +131,13 @@ impl Catalogs {
     }
 
     /// A conflict if the version is no longer retained.
+    /// Only the files that end after that block, and the rows of the whole table.
     pub async fn listing(
         &self,
-        table: TableId,
-        version: TableVersion,
+        (table, version, block): (TableId, TableVersion, u64),
         token: &Secret,
-    ) -> Result<Listing, Problem> {
-        let path = format!("{LISTINGS_PATH}/{table}/{}", version.0);
+    ) -> Result<(Listing, u64), Problem> {
+        let path = format!("{LISTINGS_PATH}/{table}/{}/{block}", version.0);
         let request = |peer: &Peer, caller: &_| peer.request(Method::GET, &path, caller);
         self.until_replaced(request, token, LISTING_DEADLINE).await
     }

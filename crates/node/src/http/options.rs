@@ -6,7 +6,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use rebundle_model::Problem;
 use rebundle_model::api::import_pages::PagesQuery;
-use rebundle_model::api::refresh::WaitQuery;
+use rebundle_model::api::refresh::{StaleQuery, WaitQuery};
 use rebundle_model::api::reservations::{CancelQuery, ReserveQuery, SubmitQuery, WithdrawQuery};
 use rebundle_model::api::revisions::RevisionQuery;
 use rebundle_model::api::runs::{ListQuery, StatusQuery};
@@ -40,6 +40,7 @@ fn options(method: &str, path: &str) -> Vec<String> {
         ("GET" | "HEAD", ["runs"]) => names::<ListQuery>(),
         ("GET" | "HEAD", ["runs", _]) => names::<StatusQuery>(),
         ("GET" | "HEAD", ["refreshes" | "applies", _]) => names::<WaitQuery>(),
+        ("GET" | "HEAD", ["tables", _, "stale"]) => names::<StaleQuery>(),
         ("GET" | "HEAD", ["fates"]) => names::<FatesQuery>(),
         ("GET" | "HEAD", ["versions", _, _]) => names::<BlocksQuery>(),
         ("PUT", ["runs" | "refreshes" | "applies" | "switches", _]) => names::<SubmitQuery>(),

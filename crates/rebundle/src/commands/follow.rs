@@ -45,8 +45,8 @@ pub async fn to_the_end(
     mut ctrl_c: Signal,
 ) -> anyhow::Result<()> {
     let run = status.run.clone();
-    let (status, undone) = tokio::select! {
-        status = follow(global, client, status, args) => {
+    let (status, Fate { undone, was_overtaken }) = tokio::select! {
+        status = follow(global, client.clone(), status, args) => {
             // The run was accepted, so no refusal means that nothing has changed.
             status.map_err(|error| match error {
                 Error::Refused(problem) => {
@@ -70,7 +70,24 @@ pub async fn to_the_end(
         let message = format!("run {run} is not done: {reason}");
         return Err(Exit::new(Code::Failed, message, "submit it again under another `--id`").into());
     }
+    if was_overtaken {
+        tokio::select! {
+            outcome = super::refresh::catch_up(global, client, &status, args) => outcome?,
+            _ = ctrl_c.recv() => {
+                let hint = format!("`rebundle wait {run}` follows that again");
+                return Err(Exit::new(Code::Interrupted, "Detached.", hint).into());
+            }
+        }
+    }
     Ok(conclude(&status)?)
+}
+
+/// What has become of a run that is done.
+#[derive(Default)]
+pub(super) struct Fate {
+    undone: Option<Undone>,
+    /// Refreshes have made bundles beside it that lack its function.
+    was_overtaken: bool,
 }
 
 /// Shows progress until the run has ended, and if it is done, until its table's location has its rows.
@@ -79,7 +96,7 @@ pub(super) async fn follow(
     mut client: Client,
     mut status: RunStatus,
     args: &FollowArgs,
-) -> Result<(RunStatus, Option<Undone>), Error> {
+) -> Result<(RunStatus, Fate), Error> {
     let mut progress = Progress::new(status.counts.total);
     let query = StatusQuery { bundles: false, wait_ms: progress.refresh_ms() };
     let mut silent_since = None;
@@ -94,17 +111,17 @@ pub(super) async fn follow(
             }
             RunState::Done => {
                 match within(limit, Role::Catalog, once_readable(&hasty, &status)).await {
-                    Ok(undone) => return Ok((status, undone)),
+                    Ok(fate) => return Ok((status, fate)),
                     Err(Error::Refused(busy)) if busy.kind == ProblemKind::Overloaded => {
                         tokio::time::sleep(RECONNECT_PAUSE).await;
                         continue;
                     }
                     // Its owner has been revoked since, for instance.
-                    Err(Error::Refused(_)) => return Ok((status, None)),
+                    Err(Error::Refused(_)) => return Ok((status, Fate::default())),
                     Err(error) => Err(error),
                 }
             }
-            RunState::Failed | RunState::Cancelled => return Ok((status, None)),
+            RunState::Failed | RunState::Cancelled => return Ok((status, Fate::default())),
         };
         match latest {
             Ok(latest) => {
@@ -146,11 +163,13 @@ pub fn ride_out(
 }
 
 /// The catalog describes a table once it has written its Iceberg metadata.
-async fn once_readable(client: &Client, done: &RunStatus) -> Result<Option<Undone>, Error> {
-    match tokio::join!(client.table(&done.table), client.undone(&done.run)) {
-        (Err(Error::Refused(gone)), undone) if gone.kind == ProblemKind::NotFound => undone,
-        (table, undone) => table.and(undone),
-    }
+async fn once_readable(client: &Client, done: &RunStatus) -> Result<Fate, Error> {
+    let (table, undone) = tokio::join!(client.table(&done.table), client.undone(&done.run));
+    let was_overtaken = match table {
+        Err(Error::Refused(gone)) if gone.kind == ProblemKind::NotFound => false,
+        table => table?.made_beside.contains(&done.run),
+    };
+    Ok(Fate { undone: undone?, was_overtaken })
 }
 
 /// A frozen node takes a request, and never answers it.

@@ -4,11 +4,12 @@ use std::time::Instant;
 
 use rebundle_client::{Client, Error};
 use rebundle_model::api::refresh::{
-    RefreshRequest, RefreshStatus, Refreshed, StaleRange, TableRefresh, TableState,
+    RefreshRequest, RefreshStatus, Refreshed, StaleRange, TableRefresh, TableState, WaitQuery,
 };
-use rebundle_model::api::runs::RunState;
+use rebundle_model::api::runs::{ListQuery, RunState, RunStatus};
 use rebundle_model::{ProblemKind, RunId, TableName, list_ranges};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::time::timeout;
 
 use super::apply;
 use super::follow::{FollowArgs, PATIENCE, Progress, RECONNECT_PAUSE};
@@ -50,7 +51,12 @@ pub struct RefreshArgs {
 }
 
 pub async fn stale(global: &Global, table: &TableName) -> anyhow::Result<()> {
-    let ranges = global.client()?.stale(table).await?;
+    let client = global.client()?;
+    // Without the scheduler, unfinished runs count as stopped.
+    let hasty = client.clone().with_patience(PATIENCE);
+    let runs = timeout(PATIENCE.takeover, hasty.page_of_runs(ListQuery::default())).await;
+    let at_work = runs.into_iter().flatten().flatten().filter(|it| !it.state.has_ended());
+    let ranges = client.stale(table, &Vec::from_iter(at_work.map(|it| it.run))).await?;
     if ranges.is_empty() && !global.json {
         note(format_args!("Nothing in {table} is stale"));
         return Ok(());
@@ -63,7 +69,7 @@ pub async fn stale(global: &Global, table: &TableName) -> anyhow::Result<()> {
 pub async fn refresh(global: &Global, args: RefreshArgs) -> anyhow::Result<()> {
     let RefreshArgs { tables, downstream, using, allow_shrink, .. } = args;
     let id = args.id.unwrap_or_else(|| new_id(&format!("refresh-{}", tables[0].name())));
-    let request = RefreshRequest { tables, downstream, using, allow_shrink };
+    let request = RefreshRequest { tables, downstream, using, allow_shrink, catch_up: false };
     let client = global.client()?;
     if args.dry_run {
         let found = client.dry_refresh(&request).await?;
@@ -86,7 +92,35 @@ pub async fn refresh(global: &Global, args: RefreshArgs) -> anyhow::Result<()> {
     if args.detach {
         return global.show(&status, |_| id.to_string());
     }
-    to_the_end(global, client, status, &args.follow, ctrl_c).await
+    report(global, client, status, (&args.follow, true), ctrl_c).await
+}
+
+/// Gives the function of a run that is `done` to the bundles that refreshes have made beside it.
+pub async fn catch_up(
+    global: &Global,
+    mut client: Client,
+    done: &RunStatus,
+    args: &FollowArgs,
+) -> Result<(), Exit> {
+    let RunStatus { run, table, .. } = done;
+    note("Giving its function to the blocks that have come since its submit");
+    let (tables, id) = (vec![table.clone()], new_id(&format!("refresh-{}", table.name())));
+    // The run has been judged on nearly the same rows.
+    let request =
+        RefreshRequest { tables, allow_shrink: true, catch_up: true, ..Default::default() };
+    let ask = format!("rebundle wait {run}");
+    let status = client.refresh(&id, &request).await.map_err(|it| Exit::asking(it, &ask))?;
+    let status = follow(global, &mut client, status, (args, false)).await;
+    let status = status.map_err(|it| Exit::asking(it, &ask))?;
+    let mut causes = status.progress.tables.iter().filter_map(|it| it.blocked_by.as_ref());
+    // Anybody may wait for a run, and the refresh that made those bundles sees to them too.
+    let is_a_watcher = causes.any(|it| it.kind == ProblemKind::Forbidden);
+    conclusion(&status).filter(|_| !is_a_watcher).map_or(Ok(()), |Exit { message, .. }| {
+        let message = format!(
+            "run {run} is done, but the newest blocks of `{table}` lack its function: {message}"
+        );
+        Err(Exit::new(Code::Failed, message, format!("mend that, and `rebundle refresh {table}`")))
+    })
 }
 
 /// The refresh with this ID, if the `answer` about it was that no run has it.
@@ -150,9 +184,20 @@ fn nouns(status: &RefreshStatus) -> [&'static str; 2] {
 /// Reports the refresh's end. Anything but `done` is an error.
 pub async fn to_the_end(
     global: &Global,
-    mut client: Client,
+    client: Client,
     status: RefreshStatus,
     args: &FollowArgs,
+    ctrl_c: Signal,
+) -> anyhow::Result<()> {
+    report(global, client, status, (args, false), ctrl_c).await
+}
+
+/// Likewise, or how far it has got once it [is extended](RefreshStatus::is_extended), if that is enough.
+async fn report(
+    global: &Global,
+    mut client: Client,
+    status: RefreshStatus,
+    args: (&FollowArgs, bool),
     mut ctrl_c: Signal,
 ) -> anyhow::Result<()> {
     let (id, [subject, noun]) = (status.run.clone(), nouns(&status));
@@ -175,7 +220,13 @@ pub async fn to_the_end(
         return Err(failure.into());
     }
     let bundles = counted(status.progress.tables.iter().map(|it| it.bundles).sum(), "bundle");
-    let took = status.ended_at.unwrap_or(status.submitted_at) - status.submitted_at;
+    let Some(took) = status.ended_at.map(|it| it - status.submitted_at) else {
+        note(format_args!(
+            "The new blocks are in: {bundles} computed. The refresh does the rest once those runs have ended, \
+             and `rebundle wait {id}` follows it"
+        ));
+        return Ok(());
+    };
     note(format_args!("Done in {}: {bundles} computed", output::duration(took)));
     Ok(())
 }
@@ -184,12 +235,14 @@ async fn follow(
     global: &Global,
     client: &mut Client,
     mut status: RefreshStatus,
-    args: &FollowArgs,
+    (args, until_extended): (&FollowArgs, bool),
 ) -> Result<RefreshStatus, Error> {
     let (mut progress, mut heard) = (Progress::new(0), Instant::now());
-    while !status.state.has_ended() {
+    let is_enough = |it: &RefreshStatus| it.state.has_ended() || until_extended && it.is_extended();
+    while !is_enough(&status) {
+        let query = WaitQuery { wait_ms: progress.refresh_ms(), until_extended };
         let hasty = client.clone().with_patience(PATIENCE);
-        let trouble = match hasty.refresh_status(&status.run, progress.refresh_ms()).await {
+        let trouble = match hasty.refresh_status_once(&status.run, query).await {
             Ok(latest) => {
                 (status, heard) = (latest, Instant::now());
                 None
@@ -201,11 +254,16 @@ async fn follow(
         let running = running.map(|it| format!("{} ({})", it.table, counted(it.bundles, "bundle")));
         let news = match (&trouble, Vec::from_iter(running)) {
             (Some(error), _) => format!("still trying; {error}"),
-            (None, running) if running.is_empty() => "tables, waiting for other runs".into(),
+            (None, running) if running.is_empty() => {
+                let waiting = tables.iter().filter(|it| it.state == TableState::Waiting);
+                let mut causes = waiting.filter_map(|it| Some((&it.table, it.waits_for.as_ref()?)));
+                let cause = causes.next().map(|(table, why)| format!("tables; {table}: {why}"));
+                cause.unwrap_or_else(|| "tables, waiting for other runs".into())
+            }
             (None, running) => format!("tables, making {}", running.join(", ")),
         };
-        if !status.state.has_ended() {
-            let settled = [TableState::Fresh, TableState::Blocked];
+        if !is_enough(&status) {
+            let settled = [TableState::Fresh, TableState::Extended, TableState::Blocked];
             progress.set_total(tables.len() as u64);
             progress
                 .show(tables.iter().filter(|it| settled.contains(&it.state)).count() as u64, news);
@@ -237,6 +295,12 @@ fn describe(Refreshed { tables, left_out }: &Refreshed) -> String {
         }
         false => output::table(heading, tables.iter().map(row)),
     };
+    let waits =
+        tables.iter().filter_map(|it| Some(format!("\n{}: {}", it.table, it.waits_for.as_ref()?)));
+    let waits = String::from_iter(waits);
+    if !waits.is_empty() {
+        text += &format!("\n{waits}");
+    }
     if !left_out.is_empty() {
         let names = Vec::from_iter(left_out.iter().map(ToString::to_string)).join(", ");
         text += &format!("\n\nLeft out, since you may not write them: {names}");

@@ -1,5 +1,6 @@
 //! `stale` and `refresh`, through the commands. The oracle has the ordering rules' many cases.
 
+mod beside;
 mod claims;
 mod clocks;
 mod ends;

@@ -78,7 +78,7 @@ impl Refresh {
             (_, Some(TableState::Blocked)) => ModelState::Failed,
             (_, Some(TableState::Running)) => ModelState::Running,
             (_, Some(TableState::Fresh)) => ModelState::Done,
-            (_, Some(TableState::Waiting) | None) => ModelState::Waiting,
+            (_, Some(TableState::Waiting | TableState::Extended) | None) => ModelState::Waiting,
         };
         let mut counted = TableRefresh::waiting(table.clone());
         super::count(&mut counted, &self.runs);

@@ -3,6 +3,7 @@
 //! It keeps no list of work. Each step takes the catalog's latest plan, and starts the passes of every
 //! table whose inputs are fresh and at rest. It is done once one plan finds nothing stale, so that is
 //! true of all its tables together. Whatever a user did meanwhile is just part of the next plan.
+//! Beside other runs it makes the new blocks at once, and stays to do the rest once those have ended.
 //! Only a table that it has made from one input after another is left as it is, or it might never end.
 //!
 //! The whole machine is one record. A run's ID follows from its pass, and is recorded before the run is
@@ -11,6 +12,7 @@
 mod apply_status;
 mod captured_names;
 mod flow;
+mod handover;
 mod origins;
 mod pass;
 pub mod project;
@@ -24,7 +26,9 @@ use itertools::Itertools;
 use rebundle_model::api::refresh::{RefreshStatus, Refreshed, TableRefresh, TableState};
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::project::Seating;
-use rebundle_model::refresh::{Amendment, Pass, PlanQuestion, RefreshPlan, TablePlan, Work};
+use rebundle_model::refresh::{
+    Amendment, Deferral, Pass, PlanQuestion, RefreshPlan, TablePlan, Work,
+};
 use rebundle_model::state::{Change, Record};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
@@ -34,6 +38,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use utoipa::ToSchema;
 
+pub use self::handover::continued;
 pub use self::origins::column_origins;
 pub use self::pass::PreparedPass;
 use self::project::Project;
@@ -46,6 +51,9 @@ pub const UNFINISHED: &str = "refreshing/";
 
 /// How often a table is made from other input, before later changes are left to the next refresh.
 const MAX_ROUNDS: usize = 3;
+
+/// How many runs a table gets beside others, before it waits for those. Their commits make each try a new one.
+const MAX_RUNS_BESIDE: usize = 8;
 
 /// The keys at which a refresh may be, in the order in which it moves through them.
 pub fn keys(id: &RunId) -> [String; 2] {
@@ -62,6 +70,10 @@ pub struct Refresh {
     /// For an apply.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     project: Option<Project>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    deferred: BTreeSet<TableId>,
+    #[serde(default)]
+    handovers: u64,
 }
 
 /// What to do next.
@@ -93,6 +105,9 @@ struct Begun {
     /// It is a model's own, and so its user's: it has a place in the order, and gives way to no plan.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_model: bool,
+    /// It makes only the new blocks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_beside: bool,
 }
 
 /// The passes that one plan has for a table. Once they are all done, it has been fresh.
@@ -121,12 +136,31 @@ enum PassEnd {
 
 impl Refresh {
     pub fn new(run: RunId, user: UserName, question: PlanQuestion) -> Self {
-        let (ended_at, error, is_apply, progress) = Default::default();
+        let (ended_at, error, is_apply, continued_by, progress) = Default::default();
         let (state, submitted_at) = (RunState::Running, question.at);
-        let status =
-            RefreshStatus { run, state, user, submitted_at, ended_at, error, is_apply, progress };
-        let (is_cancelled, has_pinned_again, runs, project) = Default::default();
-        Self { question, status, is_cancelled, has_pinned_again, runs, project }
+        let status = RefreshStatus {
+            run,
+            state,
+            user,
+            submitted_at,
+            ended_at,
+            error,
+            is_apply,
+            continued_by,
+            progress,
+        };
+        let (is_cancelled, has_pinned_again, runs, project, deferred, handovers) =
+            Default::default();
+        Self {
+            question,
+            status,
+            is_cancelled,
+            has_pinned_again,
+            runs,
+            project,
+            deferred,
+            handovers,
+        }
     }
 
     pub fn decode((key, value): &Record) -> Result<Self, Corrupt> {
@@ -136,7 +170,7 @@ impl Refresh {
     /// These must be durable before a run is started, or the status is shown.
     pub fn save(&self) -> Vec<Change> {
         let [unfinished, ended] = keys(&self.status.run);
-        match self.status.state.has_ended() {
+        match self.is_over() {
             true => self
                 .forget_functions()
                 .chain([Change::delete(unfinished), stored::put(ended, self)])
@@ -153,8 +187,20 @@ impl Refresh {
         &self.question
     }
 
+    /// It has ended, or handed over.
+    pub fn is_over(&self) -> bool {
+        self.status.state.has_ended() || self.status.continued_by.is_some()
+    }
+
+    /// What to ask for a plan, while these `writers` are at work. An apply goes beside none.
+    pub fn question_beside<'a>(&self, writers: impl Iterator<Item = &'a RunId>) -> PlanQuestion {
+        let own = BTreeSet::from_iter(self.runs.iter().map(|it| &it.run));
+        let at_work = writers.filter(|it| self.project.is_none() && !own.contains(it));
+        PlanQuestion { at_work: at_work.cloned().collect(), ..self.next_question() }
+    }
+
     pub fn cancel(&mut self) {
-        self.is_cancelled |= !self.status.state.has_ended();
+        self.is_cancelled |= !self.is_over();
     }
 
     /// It starts nothing more, and needs no plan.
@@ -248,7 +294,7 @@ impl Refresh {
     }
 
     /// `busy` has each table that a run was writing just before the last
-    /// [`Self::observe`], or just after the plan was made.
+    /// [`Self::observe`], or just after the plan was made, unless the plan [goes beside](RefreshPlan::busy) that run.
     pub fn advance(
         &mut self,
         now: UnixMillis,
@@ -265,18 +311,27 @@ impl Refresh {
         };
         let (mut starts, mut busy) = (Steps::default(), busy.clone());
         let tables = self.with_models(tables, &mut busy);
-        let mut tables = judge(tables, |table, passes| {
+        let ids = Vec::from_iter(tables.iter().map(|it| (it.id, it.deferral.is_some())));
+        let mut tables = judge(tables, |table, deferral, work| {
             if self.runs.iter().any(|it| it.table == *table && it.end.is_none()) {
                 return Ok(TableState::Running);
-            } else if busy.contains(table) {
-                return Ok(TableState::Waiting);
             }
-            self.start(passes?, &mut starts)
+            match deferral {
+                _ if busy.contains(table) => Ok(TableState::Waiting),
+                Some(Deferral::All(_)) => Ok(TableState::Waiting),
+                Some(Deferral::AllButNew(_)) => Ok(self.extend(table, work, &mut starts)),
+                None => self.start(work?, false, &mut starts),
+            }
         });
         starts.models = self.start_models(&mut tables);
         tables.iter_mut().for_each(|it| count(it, &self.runs));
+        let unsettled = ids.into_iter().zip(&tables);
+        let unsettled =
+            unsettled.filter(|it| !matches!(it.1.state, TableState::Fresh | TableState::Blocked));
+        let deferred = unsettled.filter(|((id, is_new), _)| *is_new || self.deferred.contains(id));
+        self.deferred = deferred.map(|it| it.0.0).collect();
         let any = |state| tables.iter().any(|it| it.state == state);
-        if !any(TableState::Waiting) && self.awaited().is_empty() {
+        if !any(TableState::Waiting) && !any(TableState::Extended) && self.awaited().is_empty() {
             if !any(TableState::Blocked) {
                 if !self.ask_to_switch() {
                     self.end(RunState::Done, now);
@@ -292,8 +347,31 @@ impl Refresh {
         starts
     }
 
+    /// Nothing blocks a table beside other runs, since they may mend it.
+    fn extend(
+        &mut self,
+        table: &TableName,
+        work: Result<Vec<Work>, Problem>,
+        starts: &mut Steps,
+    ) -> TableState {
+        let is_try = |it: &&Begun| it.is_beside && it.end != Some(PassEnd::GaveWay);
+        let tries = self.runs.iter().filter(|it| it.table == *table).filter(is_try).count();
+        match work {
+            Ok(work) if work.is_empty() => TableState::Extended,
+            Ok(work) if tries < MAX_RUNS_BESIDE => {
+                self.start(work, true, starts).unwrap_or(TableState::Waiting)
+            }
+            Ok(_) | Err(_) => TableState::Waiting,
+        }
+    }
+
     /// A table is blocked only once each of its passes has got as far as it can.
-    fn start(&mut self, work: Vec<Work>, starts: &mut Steps) -> Result<TableState, Problem> {
+    fn start(
+        &mut self,
+        work: Vec<Work>,
+        is_beside: bool,
+        starts: &mut Steps,
+    ) -> Result<TableState, Problem> {
         let (mut stuck, before, passes) = (None, starts.runs.len(), work.len());
         for work in work {
             let pass = match work {
@@ -333,9 +411,11 @@ impl Refresh {
                 unchanged,
                 spared,
                 end,
-                round: Some(Round { table: pass.target.id, version: premise.version, passes }),
+                round: Some(Round { table: pass.target.id, version: premise.version, passes })
+                    .filter(|_| !is_beside),
                 gives_way: false,
                 is_model: false,
+                is_beside,
             });
             starts.runs.push((run, pass));
         }
@@ -353,8 +433,12 @@ impl Refresh {
 /// What a refresh with this first plan might compute, and which tables it would find blocked at once.
 pub fn dry_run(RefreshPlan { tables, left_out, .. }: RefreshPlan) -> Refreshed {
     let stale = Vec::from_iter(tables.iter().map(|it| it.stale));
-    let mut tables = judge(tables, |_, passes| {
-        Ok(if passes?.is_empty() { TableState::Fresh } else { TableState::Waiting })
+    let mut tables = judge(tables, |_, deferral, passes| {
+        Ok(if deferral.is_none() && passes?.is_empty() {
+            TableState::Fresh
+        } else {
+            TableState::Waiting
+        })
     });
     for (table, stale) in tables.iter_mut().zip(stale).filter(|it| it.0.blocked_by.is_none()) {
         table.bundles = stale;
@@ -362,24 +446,35 @@ pub fn dry_run(RefreshPlan { tables, left_out, .. }: RefreshPlan) -> Refreshed {
     Refreshed { tables, left_out }
 }
 
-/// `own` decides for each table whose inputs are all fresh.
+/// `own` decides for each table whose inputs all have the new blocks.
 fn judge(
     plans: Vec<TablePlan>,
-    mut own: impl FnMut(&TableName, Result<Vec<Work>, Problem>) -> Result<TableState, Problem>,
+    mut own: impl FnMut(
+        &TableName,
+        Option<&Deferral>,
+        Result<Vec<Work>, Problem>,
+    ) -> Result<TableState, Problem>,
 ) -> Vec<TableRefresh> {
     let mut states = BTreeMap::new();
-    let each = plans.into_iter().map(|TablePlan { name: table, inputs, later, work, .. }| {
-        let verdict = match inputs.iter().find(|it| states[*it] == TableState::Blocked) {
-            Some(input) => Err(Problem::conflict(format!("its source `{input}` is blocked"))),
-            None if inputs.iter().any(|it| states[it] != TableState::Fresh) => {
-                Ok(TableState::Waiting)
+    let each = plans.into_iter().map(
+        |TablePlan { name: table, inputs, later, deferral, work, .. }| {
+            let is_ready = |it| matches!(states[it], TableState::Fresh | TableState::Extended);
+            let verdict = match inputs.iter().find(|it| states[*it] == TableState::Blocked) {
+                Some(input) => Err(Problem::conflict(format!("its source `{input}` is blocked"))),
+                None if !inputs.iter().all(is_ready) => Ok(TableState::Waiting),
+                None => own(&table, deferral.as_ref(), work),
+            };
+            let state = *verdict.as_ref().unwrap_or(&TableState::Blocked);
+            states.insert(table.clone(), state);
+            TableRefresh {
+                state,
+                later,
+                waits_for: deferral.filter(|_| verdict.is_ok()).map(|it| it.cause().into()),
+                blocked_by: verdict.err(),
+                ..TableRefresh::waiting(table)
             }
-            None => own(&table, work),
-        };
-        let state = *verdict.as_ref().unwrap_or(&TableState::Blocked);
-        states.insert(table.clone(), state);
-        TableRefresh { state, later, blocked_by: verdict.err(), ..TableRefresh::waiting(table) }
-    });
+        },
+    );
     each.collect()
 }
 

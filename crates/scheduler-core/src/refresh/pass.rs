@@ -3,7 +3,7 @@
 //! Its first step is checked and guarded like any submit, so a recipe without updates runs as it did
 //! for its author: split, and sharing scans. Updates follow as a [replay](rebundle_model::replay).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -101,6 +101,16 @@ impl PreparedPass {
 
     pub fn may_trail(&self) -> bool {
         self.pass.remaking.may_trail
+    }
+
+    /// Unless it has stages, it needs no file of its sources that ends by this block.
+    pub fn listed_from(&self) -> u64 {
+        crate::work::listed_from(&self.pass.bundles)
+    }
+
+    /// As in [`Pass::beside`].
+    pub fn beside(&self) -> &BTreeSet<RunId> {
+        &self.pass.beside
     }
 
     /// Whether only hashes keep the rows of some update's SQL within their bundles.

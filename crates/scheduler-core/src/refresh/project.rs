@@ -194,9 +194,11 @@ impl Refresh {
             } else if step != Step::Running {
                 busy.remove(table);
             }
-            let (id, name, later) =
-                (TableId(Default::default()), table.clone(), Default::default());
-            left.insert(table.clone(), TablePlan { id, name, inputs, stale: 1, later, work });
+            let (id, name) = (TableId(Default::default()), table.clone());
+            let (later, beside, deferral) = Default::default();
+            let plan =
+                TablePlan { id, name, inputs, stale: 1, due: 1, later, beside, deferral, work };
+            left.insert(table.clone(), plan);
         }
         let wanted = self.models().filter(|it| !matches!(it.1, Step::Superseded { .. }));
         inputs_first(left, wanted.map(|it| &it.0.table))
@@ -233,6 +235,7 @@ impl Refresh {
                 round,
                 gives_way,
                 is_model: true,
+                is_beside: false,
             });
         }
         starts

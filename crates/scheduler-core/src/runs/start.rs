@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rebundle_model::job::Manifest;
-use rebundle_model::table::{Listing, TablePin, TableVersion};
+use rebundle_model::table::{Listing, TablePin};
 use rebundle_model::worker_link::Failure;
-use rebundle_model::{BundleId, RunId, TableId};
+use rebundle_model::{BundleId, RunId};
 
 use crate::meter::Meter;
 use crate::run::Run;
 use crate::stored::Header;
+use crate::work::Listed;
 use crate::{Rare, Scheduler};
 
 /// Between this many and twice as many of an undo's jobs are sealed, which fills the link.
@@ -45,7 +46,10 @@ impl Scheduler {
             return;
         }
         if let Some(function) = run.function().filter(|_| run.inputs.is_none()) {
-            let Some(inputs) = self.sources.inputs(function, &mut self.out) else { return };
+            let Some(inputs) = self.sources.inputs((function, &run.spec.bundles), &mut self.out)
+            else {
+                return;
+            };
             run.inputs = Some(inputs);
         }
 
@@ -95,22 +99,17 @@ impl Scheduler {
         }
     }
 
-    pub(crate) fn on_listing(
-        &mut self,
-        table: TableId,
-        version: TableVersion,
-        listing: Option<Arc<Listing>>,
-    ) {
-        let Some(listing) = listing else { return self.on_listing_gone(table, version) };
-        self.sources.arrived(table, version, listing);
+    pub(crate) fn on_listing(&mut self, listed: Listed, listing: Option<Arc<Listing>>) {
+        let Some(listing) = listing else { return self.on_listing_gone(listed) };
+        self.sources.arrived(listed, listing);
         for id in self.active.clone() {
             self.start(&id);
         }
     }
 
     /// No bundle can be made without it. A resumed run looks for it again.
-    fn on_listing_gone(&mut self, table: TableId, version: TableVersion) {
-        if !self.sources.stop_awaiting((table, version)) {
+    fn on_listing_gone(&mut self, listed @ ((table, version), _): Listed) {
+        if !self.sources.stop_awaiting(listed) {
             return;
         }
         for id in self.active.clone() {

@@ -230,7 +230,7 @@ impl Scheduler {
         Ok(Particulars { target: request.into, digest, priority: request.priority, skipped, spec })
     }
 
-    /// Its plan is outdated if any run has since begun to write what it reads or writes.
+    /// Its plan is outdated if any other run than those that it goes beside has begun to write what it reads or writes.
     fn check_pass(
         &mut self,
         run: CheckedRun,
@@ -245,12 +245,16 @@ impl Scheduler {
             let is_rival = target.iter().any(writes) && other.spec.bundles.intersects(&run.bundles);
             // Its plan has found its sources at rest.
             let is_ahead = !pass.may_trail() && sources.iter().chain(whole).any(writes);
-            other.header.changes_rows() && (is_rival || is_ahead)
+            other.header.changes_rows()
+                && !pass.beside().contains(other.id())
+                && (is_rival || is_ahead)
         };
         if self.runs.values().any(is_in_the_way) {
             return Err(Problem::outdated(&run.request.into));
         }
-        let mut particulars = self.check_function(run, pass.may_trail(), at)?;
+        // The catalog refuses a pass whose sources have changed in its own bundles.
+        let may_trail = pass.may_trail() || !pass.beside().is_empty();
+        let mut particulars = self.check_function(run, may_trail, at)?;
         if let Purpose::Function(spec) = &mut particulars.spec.purpose {
             pass.apply_to(spec, at)?;
         }

@@ -36,4 +36,4 @@ pub(crate) use heat::Heat;
 pub(crate) use inspections::Inspections;
 pub(crate) use outlook::TrackRecord;
 pub(crate) use sharing::{Scans, Seat};
-pub(crate) use sources::{Inputs, Sources};
+pub(crate) use sources::{Inputs, Listed, Sources, listed_from};

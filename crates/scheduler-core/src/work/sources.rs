@@ -9,7 +9,7 @@ use rebundle_model::refresh::Mandate;
 use rebundle_model::replay::Mended;
 use rebundle_model::stages::{BUCKETS, Stage};
 use rebundle_model::table::{Listing, SourceFile, TableVersion, WholeInput};
-use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Span, TableId};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, Span, TableId};
 
 use crate::Action;
 use crate::outbox::Outbox;
@@ -23,15 +23,32 @@ const TASK_BYTES: u64 = 256 << 10;
 
 pub(crate) type Version = (TableId, TableVersion);
 
+/// A version's files that end after that block.
+pub(crate) type Listed = (Version, u64);
+
+/// The block from which a refresh of these `bundles` needs the files of what it reads by bundle. Refreshes of
+/// the newest blocks then list little, however long the history is, and still share one list.
+pub(crate) fn listed_from(bundles: &BundleSet) -> u64 {
+    bundles.ranges().first().map_or(0, |it| it.start - it.start % WIDE_BLOCKS)
+}
+
+/// In the order of its pins.
+fn listed_for(function: &FunctionSpec, bundles: &BundleSet) -> Vec<Listed> {
+    let is_remake = function.mandate.as_ref().is_some_and(|it| it.remaking().is_some());
+    let bundled = if is_remake && function.staging.is_none() { function.sources.len() } else { 0 };
+    let from = |at| if at < bundled { listed_from(bundles) } else { 0 };
+    function.pins().enumerate().map(|(at, pin)| ((pin.id, pin.version), from(at))).collect()
+}
+
 /// None while a listing is on its way.
 #[derive(Default)]
-pub(crate) struct Sources(BTreeMap<Version, Option<Arc<Source>>>);
+pub(crate) struct Sources(BTreeMap<Listed, Option<Arc<Source>>>);
 
 struct Source {
     listing: Arc<Listing>,
     /// Indexes into the listing's files.
     wide: Vec<usize>,
-    /// For each bundle that it covers.
+    /// For each bundle that it covers, from its first file on.
     mean_bytes: u64,
 }
 
@@ -58,16 +75,21 @@ pub(crate) struct Inputs {
 
 impl Sources {
     /// Asks for the listings that are missing.
-    pub fn inputs(&mut self, function: &FunctionSpec, out: &mut Outbox) -> Option<Inputs> {
-        let mut versions = function.pins().map(|pin| (pin.id, pin.version)).collect_vec();
-        for &(table, version) in &versions {
-            self.0.entry((table, version)).or_insert_with(|| {
-                out.act(Action::FetchListing { table, version });
+    pub fn inputs(
+        &mut self,
+        (function, bundles): (&FunctionSpec, &BundleSet),
+        out: &mut Outbox,
+    ) -> Option<Inputs> {
+        let listed = listed_for(function, bundles);
+        let mut versions = listed.iter().map(|it| it.0).collect_vec();
+        for &key @ ((table, version), from) in &listed {
+            self.0.entry(key).or_insert_with(|| {
+                out.act(Action::FetchListing { table, version, from });
                 None
             });
         }
         let mut sources: Vec<_> =
-            versions.iter().map(|key| self.0[key].clone()).collect::<Option<_>>()?;
+            listed.iter().map(|key| self.0[key].clone()).collect::<Option<_>>()?;
         if !function.mended.is_empty() {
             sources = sources.iter().map(|it| it.mended(&function.mended)).collect();
         }
@@ -94,21 +116,21 @@ impl Sources {
         Some(Inputs { versions, splitting, sources, whole, compared, scans, makes_whole_table })
     }
 
-    pub fn arrived(&mut self, table: TableId, version: TableVersion, listing: Arc<Listing>) {
-        if let Some(awaited @ None) = self.0.get_mut(&(table, version)) {
+    pub fn arrived(&mut self, listed: Listed, listing: Arc<Listing>) {
+        if let Some(awaited @ None) = self.0.get_mut(&listed) {
             *awaited = Some(Source::new(listing));
         }
     }
 
     /// The next run that needs it asks for it again. Returns whether it was awaited.
-    pub fn stop_awaiting(&mut self, version: Version) -> bool {
-        matches!(self.0.get(&version), Some(None)) && self.0.remove(&version).is_some()
+    pub fn stop_awaiting(&mut self, listed: Listed) -> bool {
+        matches!(self.0.get(&listed), Some(None)) && self.0.remove(&listed).is_some()
     }
 
     pub fn keep_only_for<'a>(&mut self, runs: impl Iterator<Item = &'a Run>) {
-        let pins = runs.filter_map(Run::function).flat_map(FunctionSpec::pins);
-        let pinned = pins.map(|pin| (pin.id, pin.version)).collect_vec();
-        self.0.retain(|version, _| pinned.contains(version));
+        let listed = runs.filter_map(|it| Some(listed_for(it.function()?, &it.spec.bundles)));
+        let pinned = listed.flatten().collect_vec();
+        self.0.retain(|listed, _| pinned.contains(listed));
     }
 }
 
@@ -120,7 +142,9 @@ impl Source {
     fn new(listing: Arc<Listing>) -> Arc<Self> {
         let wide = listing.files.iter().positions(is_wide).collect();
         let bytes = listing.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
-        let mean_bytes = bytes / listing.covered.len().max(1);
+        let start = listing.files.first().map_or(0, |it| it.blocks.start);
+        let listed = BundleSet::covering([BlockRange { start, end: u64::MAX }]);
+        let mean_bytes = bytes / listing.covered.intersection(&listed).len().max(1);
         Arc::new(Self { listing, wide, mean_bytes })
     }
 

@@ -94,7 +94,7 @@ async fn apply_status(
     app: Shared,
     headers: HeaderMap,
     Path(run): Path<RunId>,
-    Query(WaitQuery { wait_ms }): Query<WaitQuery>,
+    Query(WaitQuery { wait_ms, .. }): Query<WaitQuery>,
 ) -> ApiResult<ApplyStatus> {
     let patience = Duration::from_millis(wait_ms).min(LONGEST_WAIT);
     Ok(Json(status(&app, &run, patience, &headers).await?))

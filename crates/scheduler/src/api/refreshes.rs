@@ -81,9 +81,10 @@ async fn refresh_status(
     app: Shared,
     headers: HeaderMap,
     Path(run): Path<RunId>,
-    Query(WaitQuery { wait_ms }): Query<WaitQuery>,
+    Query(WaitQuery { wait_ms, until_extended }): Query<WaitQuery>,
 ) -> ApiResult<RefreshStatus> {
-    let status = app.refreshes.status(&run, Duration::from_millis(wait_ms).min(LONGEST_WAIT));
+    let patience = Duration::from_millis(wait_ms).min(LONGEST_WAIT);
+    let status = app.refreshes.status_once(&run, patience, |it| until_extended && it.is_extended());
     Ok(Json(unless_lost(&app, status.await?, &headers).await?))
 }
 

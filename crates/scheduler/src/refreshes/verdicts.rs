@@ -53,7 +53,7 @@ impl Verdicts {
 impl Planning<'_> {
     pub fn announce(self, own: &Listener, tables: &[TablePlan]) {
         for fresh in self.verdicts.listeners.lock().iter().filter_map(Weak::upgrade) {
-            fresh.lock().extend(tables.iter().filter(|it| it.stale == 0).map(|it| it.id));
+            fresh.lock().extend(tables.iter().filter(|it| it.due == 0).map(|it| it.id));
         }
         own.0.lock().clear();
     }

@@ -129,13 +129,15 @@ impl Submitter {
         let named = request.block_column.clone().or(target.map(|it| it.block_column.clone()));
 
         let (mut footprints, mut uncut) = (None, None);
+        let from = pass.map_or(0, PreparedPass::listed_from);
         let has_several = described.sources.iter().filter(|it| !it.is_lookup()).count() > 1;
         if let Some(sql) = sql.as_ref().filter(|_| !request.per_bundle || has_several) {
             let tables = &described.sources;
-            let listings = try_join_all(tables.iter().map(|pin| self.listings.of(pin))).await?;
+            let listings =
+                try_join_all(tables.iter().map(|pin| self.listings.after(pin, from))).await?;
             let is_update = target.is_some_and(|target| tables.iter().any(|it| it.id == target.id));
             let question = FootprintQuestion {
-                rows: listings.iter().map(|it| it.files.iter().map(|it| it.rows).sum()).collect(),
+                rows: listings.iter().map(|it| it.1).collect(),
                 may_stage: request.function.language == Language::Sql
                     && !is_update
                     && !request.per_bundle,
@@ -175,7 +177,9 @@ impl Submitter {
         pass.iter().for_each(|it| it.add_sources_of_updates(&mut described));
 
         let (pins, target) = (&described.sources, described.target.as_ref());
-        let mut listings = try_join_all(pins.iter().map(|pin| self.listings.of(pin))).await?;
+        let from = if stages.is_empty() { from } else { 0 };
+        let listings = try_join_all(pins.iter().map(|pin| self.listings.after(pin, from))).await?;
+        let mut listings = listings.into_iter().map(|it| it.0).collect_vec();
         let staging = stages::staging(stages.clone(), &listings)?;
         let read = staging.as_ref().map(|it| BundleSet::covering([it.read]));
         let is_whole_table = staging.as_ref().is_some_and(Staging::makes_whole_table);

@@ -29,7 +29,7 @@ use crate::columns::{CHAIN, block_hash, chain_number, first_of, is_stamp};
 use crate::passes::{Entries, Passes};
 use crate::steps::{Progress, concurrently};
 use crate::stores::footer;
-use crate::{File, Version, blocks};
+use crate::{File, Version, blocks, known};
 
 /// The previous version's files, which were accepted beside each other.
 #[derive(Clone, Copy)]
@@ -46,8 +46,15 @@ pub(crate) async fn refuse(
     let (new, contested) = new_and_contested(version.files);
     let touched = Comparison::of(version, &new, progress).await?;
     let overlapping = touched.only(|file, _| contested.overlaps(file.input.file.blocks));
-    let is_each_sound = version.found.is_some_and(|it| it.has_no_copies);
-    let unread = if is_each_sound { &contested } else { &new };
+    let read_as = known::read_as(version.columns);
+    let is_sound =
+        |it: &File| it.facts.as_ref().is_some_and(|it| it.has_no_copies && it.read_as == read_as);
+    let doubted = version
+        .files
+        .iter()
+        .filter(|it| it.schema.is_some() && it.input.file.rows > 0 && !is_sound(it));
+    let doubted = BlockSet::from_iter(doubted.map(|it| it.input.file.blocks));
+    let (is_each_sound, unread) = (doubted.is_empty(), &contested.union(&doubted));
     let (mut key, mut is_keyed) = (Vec::new(), false);
     if let Some((index, kind)) = Kind::of(version.columns) {
         let (all, rivals) = (touched.with_column(&index), overlapping.with_column(&index));
@@ -67,6 +74,11 @@ pub(crate) async fn refuse(
         overlapping.refuse_other_exports(&contested, &key, earlier).await?;
     }
     Ok(())
+}
+
+/// The column that numbers rows in their block.
+pub(crate) fn index_of(columns: &[SourceColumn]) -> Option<SourceColumn> {
+    Some(Kind::of(columns)?.0)
 }
 
 struct Comparison<'a> {

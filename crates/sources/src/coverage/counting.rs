@@ -37,18 +37,36 @@ impl Total {
     }
 }
 
-pub async fn of_file(input: Input, block_column: SourceColumn) -> Result<RowCounts, Problem> {
-    let (mut counts, mut runs) = (RowCounts::default(), Vec::new());
-    let add = |_: &_, blocks: &[i64]| {
-        runs.extend(blocks.iter().dedup_with_count().map(|(rows, it)| (*it as u64, rows as u64)));
-        if runs.len() >= MAX_UNPACKED {
-            counts.merge(RowCounts::of(take(&mut runs)));
+/// Counts one file's rows, batch by batch.
+#[derive(Default)]
+pub(crate) struct Counting {
+    counts: RowCounts,
+    runs: Vec<(u64, u64)>,
+}
+
+impl Counting {
+    pub fn add(&mut self, blocks: &[i64]) {
+        self.runs
+            .extend(blocks.iter().dedup_with_count().map(|(rows, it)| (*it as u64, rows as u64)));
+        if self.runs.len() >= MAX_UNPACKED {
+            self.counts.merge(RowCounts::of(take(&mut self.runs)));
         }
+    }
+
+    pub fn finish(mut self) -> RowCounts {
+        self.counts.merge(RowCounts::of(self.runs));
+        self.counts
+    }
+}
+
+pub async fn of_file(input: Input, block_column: SourceColumn) -> Result<RowCounts, Problem> {
+    let mut counting = Counting::default();
+    let add = |_: &_, blocks: &[i64]| {
+        counting.add(blocks);
         Ok(())
     };
     blocks::scan(input, vec![block_column.clone()], &block_column.name, None, add).await?;
-    counts.merge(RowCounts::of(runs));
-    Ok(counts)
+    Ok(counting.finish())
 }
 
 /// The rows of a version's new files, and the bundles that have lost a file since `previous`. In
@@ -64,15 +82,15 @@ pub(crate) async fn of_changes(
     let gone = earlier.filter(|it| !kept.contains(&place(it)));
     let afresh = Arc::new(BundleSet::covering(gone.map(|it| it.blocks)));
 
-    let files = version.files.iter().filter(|File { input, schema, .. }| {
+    let files = version.files.iter().filter(|file @ File { input, schema, .. }| {
         input.file.rows > 0
             && match schema {
-                Some(_) => version.found.is_none(),
+                Some(_) => file.counts().is_none(),
                 None => afresh.overlaps(input.file.blocks),
             }
     });
     let (total, column) = (Total::default(), block_column(version.columns, version.block_column));
-    total.add(version.found.map(|it| it.rows.clone()).unwrap_or_default());
+    version.files.iter().filter_map(File::counts).for_each(|it| total.add(it.clone()));
     let count = |File { input, schema, .. }| {
         let (total, column, afresh) = (total.clone(), column.clone(), afresh.clone());
         async move {

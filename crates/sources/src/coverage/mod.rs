@@ -13,10 +13,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use itertools::Itertools;
 use rebundle_columnar::Input;
+use rebundle_model::census::RowCounts;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Coverage, Problem, ProblemKind};
 
-use self::presence::Presence;
+pub(crate) use self::presence::Presence;
 use self::spacing::{Spacing, length};
 use crate::columns::{LOG_INDEX, first_of};
 use crate::names::{self, MAX_BLOCKS, Named};
@@ -61,12 +62,12 @@ impl Survey {
     }
 
     /// Adds a file, and gives the blocks from its lowest row to its highest. It is read, in these
-    /// `columns`, unless the `bounds` of its statistics agree with its name.
+    /// `columns`, unless the `bounds` of its statistics agree with its name, or its `counts` are known.
     pub async fn add(
         &self,
         name: &str,
         input: Input,
-        bounds: Option<BlockRange>,
+        (bounds, counts): (Option<BlockRange>, Option<&RowCounts>),
         columns: Vec<SourceColumn>,
         block_column: &str,
     ) -> Result<Option<BlockRange>, Problem> {
@@ -78,7 +79,10 @@ impl Survey {
             self.findings().claim(named, bounds);
             return Ok(bounds);
         }
-        let presence = presence(input, columns, block_column, None).await?;
+        let presence = match counts {
+            Some(counts) => Presence::of(counts)?,
+            None => presence(input, columns, block_column, None).await?,
+        };
         let bounds = presence.bounds();
         self.findings().add(presence, named)?;
         Ok(bounds)

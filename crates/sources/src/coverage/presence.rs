@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::MAX_RUN_BUNDLES;
+use rebundle_model::census::RowCounts;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem};
 
 /// The most blocks, at either end of a file, that can be strays.
@@ -19,6 +20,18 @@ pub struct Presence {
 }
 
 impl Presence {
+    pub fn of(RowCounts(counts): &RowCounts) -> Result<Self, Problem> {
+        let mut all = Self::default();
+        for (bundle, counts) in counts {
+            let bits = all.bundles.entry(*bundle).or_default();
+            for (bit, rows) in counts.unpack().into_iter().enumerate().filter(|it| it.1 > 0) {
+                bits[bit / 64] |= 1 << (bit % 64);
+                all.rows += rows;
+            }
+        }
+        all.check_size().map(|()| all)
+    }
+
     pub fn add(&mut self, blocks: impl Iterator<Item = u64>) -> Result<(), Problem> {
         for (rows, block) in blocks.dedup_with_count() {
             let bit = (block % BUNDLE_BLOCKS) as usize;

@@ -78,19 +78,46 @@ pub fn withdrawn(files: &[Witness]) -> BlockSet {
     }
 }
 
-/// Whether a span that a name claims overlaps another. Names with exclusive ends meet in one block.
+/// The places of those `files` on which it depends what later ones vouch for, and of those that could share a
+/// claim with a file before or after them all.
+pub(crate) fn telling(files: &[Witness]) -> Vec<usize> {
+    let files = files.iter().map(|it| (*it, it.claim())).collect_vec();
+    let claims = files.iter().enumerate().filter_map(|(at, it)| Some((it.1?.0, (it.1?.1.end, at))));
+    let mut found = Vec::from_iter(claims.into_grouping_map().max().into_values().map(|it| it.1));
+    for spans in spans(files.iter()).into_group_map_by(|it| it.1).into_values() {
+        found.extend(spans.iter().min().map(|it| it.2));
+        found.extend(spans.iter().max_by_key(|it| it.0.end).map(|it| it.2));
+    }
+    found.extend(sharers(files.iter()).into_iter().flatten());
+    found
+}
+
 fn shares_a_claim<'a>(files: impl Iterator<Item = &'a (Witness<'a>, Option<Claim<'a>>)>) -> bool {
-    let spans = files
-        .filter_map(|(file, claim)| Some((claim.map(|it| it.1).or(file.rows)?, claim.is_some())));
-    let (mut end_of_any, mut end_of_claims) = (0, 0);
-    spans.sorted().any(|(BlockRange { start, end }, is_claim)| {
+    sharers(files).is_some()
+}
+
+/// Each file's span, whether its name claims that, and its place.
+fn spans<'a>(
+    files: impl Iterator<Item = &'a (Witness<'a>, Option<Claim<'a>>)>,
+) -> impl Iterator<Item = (BlockRange, bool, usize)> {
+    files.enumerate().filter_map(|(at, (file, claim))| {
+        Some((claim.map(|it| it.1).or(file.rows)?, claim.is_some(), at))
+    })
+}
+
+/// The places of a span that a name claims and another that overlaps it. Names with exclusive ends meet in one block.
+fn sharers<'a>(
+    files: impl Iterator<Item = &'a (Witness<'a>, Option<Claim<'a>>)>,
+) -> Option<[usize; 2]> {
+    let (mut end_of_any, mut end_of_claims) = ((0, 0), (0, 0));
+    spans(files).sorted().find_map(|(BlockRange { start, end }, is_claim, at)| {
         let earlier = if is_claim { end_of_any } else { end_of_claims };
-        let end = (end - 1).max(start + 1);
+        let end = ((end - 1).max(start + 1), at);
         end_of_any = end_of_any.max(end);
         if is_claim {
             end_of_claims = end_of_claims.max(end);
         }
-        start < earlier
+        (start < earlier.0).then_some([earlier.1, at])
     })
 }
 

@@ -13,19 +13,22 @@ use std::sync::Arc;
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore};
+use rebundle_columnar::Input;
 use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest, StoredFile};
 use rebundle_model::api::tables::Import;
 use rebundle_model::census::Vouching;
+use rebundle_model::inspection::FileFacts;
 use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, Projection, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Coverage, DEFAULT_BLOCK_COLUMN, Problem, list_ranges};
 
 pub use self::inspect::inspect;
+pub(crate) use self::meanings::columns;
 pub use self::meanings::{forget_unshown_types, read_texts};
 use crate::checksums::Recorded;
 use crate::steps::{Progress, for_each_file};
 use crate::stores::{Buckets, inputs};
 use crate::vouching::{self, Witness};
-use crate::{File, Survey, Version, columns, datasets, lookups, names, shards};
+use crate::{File, Survey, Version, columns, datasets, known, lookups, names, shards};
 
 #[derive(Clone)]
 pub struct Found {
@@ -41,10 +44,39 @@ pub struct Found {
     pub csv_digest: Option<Box<str>>,
 }
 
+impl Found {
+    pub fn stored(&self) -> StoredFile {
+        let Self { meta, projection, .. } = self;
+        let (key, etag) = (meta.location.to_string(), meta.e_tag.clone().unwrap_or_default());
+        StoredFile { key, bytes: meta.size, etag, projection: projection.clone() }
+    }
+
+    /// With no rows or blocks, since those are not known yet.
+    pub fn input(&self) -> Input {
+        let mut file = self.stored().unread(self.bucket.as_deref().unwrap_or_default());
+        file.origin.csv_digest.clone_from(&self.csv_digest);
+        Input { store: self.store.clone(), file }
+    }
+}
+
+/// Whoever can have workers examine a draft's new files.
+#[expect(async_fn_in_trait, reason = "every caller knows the type, and so whether it is `Send`")]
+pub trait Examiner {
+    /// The draft reads any of them that gets no facts.
+    async fn examine(self, found: &[Found], block_column: &str) -> anyhow::Result<Vec<FileFacts>>;
+}
+
+impl Examiner for Vec<FileFacts> {
+    async fn examine(self, _: &[Found], _: &str) -> anyhow::Result<Self> {
+        Ok(self)
+    }
+}
+
 pub async fn in_place(
     access: &dyn Buckets,
     DraftRequest { bucket, files, options }: DraftRequest,
     previous: Option<Import>,
+    facts: Vec<FileFacts>,
 ) -> anyhow::Result<Draft> {
     if files.is_empty() {
         return Err(Problem::invalid("the request lists no file").into());
@@ -65,14 +97,14 @@ pub async fn in_place(
         })
     });
     let found = found.collect::<Result<_, Problem>>()?;
-    let (draft, files) = begin(access, found, previous, &options, &()).await?;
+    let (draft, files) = begin(access, (found, facts), previous, &options, &()).await?;
     Ok(finish(draft, files.into_iter().map(|file| file.input.file).collect()))
 }
 
 /// A draft that lists no file yet, and the files for it. Local ones have passed every check.
 pub async fn begin(
     access: &dyn Buckets,
-    mut found: Vec<Found>,
+    (mut found, examiner): (Vec<Found>, impl Examiner),
     previous: Option<Import>,
     options: &DraftOptions,
     progress: &dyn Progress,
@@ -99,12 +131,18 @@ pub async fn begin(
     }
     let kept = kept.into_iter().map(File::kept).collect_vec();
     let recorded = Recorded::of(previous.as_ref());
-    let inspect = |found: Found| {
+    let facts =
+        if is_lookup { Vec::new() } else { examiner.examine(&found, &block_column).await? };
+    let examined =
+        known::among(facts, &found.iter().map(Found::input).collect_vec(), &block_column).await;
+    let found = found.into_iter().zip(examined).collect();
+    let inspect = |(found, examined): (Found, Option<known::Examined>)| {
         let (bucket, etag) = (found.bucket.as_deref(), found.meta.e_tag.as_deref());
         let key = found.meta.location.as_ref();
         let recorded = bucket.zip(etag).and_then(|(bucket, etag)| recorded.find(bucket, key, etag));
         let recorded = recorded.cloned();
-        inspect::inspect(found, recorded, block_column.clone(), survey.clone())
+        let examined = examined.filter(|_| recorded.is_none());
+        inspect::inspect_unless(examined, found, recorded, block_column.clone(), survey.clone())
     };
     let files = for_each_file("inspecting", found, progress, inspect).await?;
     let (mut files, empty): (Vec<_>, Vec<_>) =
@@ -158,7 +196,6 @@ pub async fn begin(
         columns: &columns,
         block_column: &block_column,
         coverage: &coverage,
-        found: None,
     };
     // A worker checks files that are in the store already just as well.
     if files.iter().any(is_local) {

@@ -24,11 +24,13 @@ use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, Problem, TableName};
 
 pub use self::local::refuse_short_export;
+pub(crate) use self::recording::can_be_overwritten;
 pub use self::recording::{next_sums, overwritable};
 use self::refusal::Losses;
 pub(crate) use self::refusal::list_files;
 pub use self::refusal::{advise_stamps, quoted};
 pub use self::search::{Search, Side, find_rows};
+pub(crate) use self::sums::Summing;
 pub use self::sums::sum;
 use crate::copies::key_of;
 use crate::identity::{is_surely_same_file, outline};

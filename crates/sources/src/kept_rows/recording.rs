@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use rebundle_model::api::tables::Import;
 use rebundle_model::layout::UploadKey;
 use rebundle_model::row_sums::{BlockSums, Recorded, RowSums, SumRows};
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, Problem};
 
 use super::{Readers, Turnover, excerpt, spans};
@@ -13,13 +15,28 @@ use crate::columns::may_be_stamp;
 /// So many at a source's end are summed singly, so that a reorg can cut inside their bundles.
 const LAST_BLOCKS: u64 = 2000;
 
-/// The bundles in which a version has a file that could be overwritten. An upload cannot, and a
-/// snapshot is judged by counts.
+/// An upload cannot, and a snapshot is judged by counts.
+pub(crate) fn can_be_overwritten(file: &SourceFile) -> bool {
+    file.rows > 0 && file.origin.projection.is_none() && UploadKey::parse(&file.key).is_none()
+}
+
+/// The bundles in which a version has a file that could be overwritten.
 pub fn overwritable(import: &Import) -> BundleSet {
-    let files = import.listing.files.iter().filter(|it| {
-        it.rows > 0 && it.origin.projection.is_none() && UploadKey::parse(&it.key).is_none()
-    });
+    let files = import.listing.files.iter().filter(|it| can_be_overwritten(it));
     BundleSet::covering(files.map(|it| it.blocks))
+}
+
+/// The columns that are summed apart, since they are `stamps` or may be declared so.
+pub(super) fn apart(
+    columns: &[SourceColumn],
+    block_column: &str,
+    stamps: &BTreeSet<String>,
+) -> BTreeSet<String> {
+    let columns = columns.iter().filter(|it| it.name != block_column);
+    columns
+        .filter(|it| stamps.contains(&it.name) || may_be_stamp(it))
+        .map(|it| it.name.clone())
+        .collect()
 }
 
 /// Those of the `due` bundles of a `new` version, and of its last blocks. A bundle with a file that
@@ -30,9 +47,7 @@ pub async fn next_sums(
     recorded: &Recorded,
     due: &BundleSet,
 ) -> Result<(BTreeMap<BundleId, RowSums>, BlockSums), Problem> {
-    let columns = new.columns.iter().filter(|it| it.name != new.block_column);
-    let apart = columns.filter(|it| recorded.stamps.contains(&it.name) || may_be_stamp(it));
-    let apart = BTreeSet::from_iter(apart.map(|it| it.name.clone()));
+    let apart = apart(&new.columns, &new.block_column, &recorded.stamps);
     let end = new.listing.files.iter().map(|it| it.blocks.end).max().unwrap_or(0);
     let singly_from = BundleId::of_block(end.saturating_sub(LAST_BLOCKS)).first_block();
     let files = old.map(|old| Turnover::between(old, new)).unwrap_or_default();

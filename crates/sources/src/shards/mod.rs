@@ -131,6 +131,11 @@ async fn refuse_lacks<'a>(
     Ok(())
 }
 
+/// The series that a file's name may be of, and its number in each.
+pub(crate) fn parts_of(path: &str) -> impl Iterator<Item = ((&str, &str), u64)> {
+    Part::all(folder::split(path).1).into_iter().map(|it| (it.series, it.number))
+}
+
 fn is_upload(file: &File) -> bool {
     UploadKey::parse(&file.input.file.key).is_some()
 }

@@ -2,9 +2,12 @@
 //!
 //! An upload never replaces an object, and counts only if the store acknowledges it. One that is
 //! merely found may have been cut off, and be on too few of the store's drives. So if a file's key
-//! holds anything that the source does not list, the file goes under another digest a little above.
+//! holds anything that the source does not list, and that no earlier try has had examined, the file goes under
+//! another digest a little above.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::iter::zip;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -18,18 +21,20 @@ use rebundle_client::Client;
 use rebundle_columnar::Input;
 use rebundle_model::api::tables::{Upload, UploadRequest};
 use rebundle_model::connection::UploadChecksum;
+use rebundle_model::inspection::FileId;
 use rebundle_model::layout::{Digest, UPLOAD_PLACES, UploadKey};
 use rebundle_model::table::SourceFile;
-use rebundle_model::{Problem, ProblemKind, TableName};
+use rebundle_model::{Problem, ProblemKind};
 use rebundle_s3::{Checksummer, ErrorKind};
 use rebundle_sources::File;
 use reqwest::header::{CONTENT_LENGTH, ETAG};
 
+use super::Place;
 use crate::steps::{Progress, concurrently};
 use crate::stores::{Content, pieces, store_problem};
 
 /// S3's limit on a single PUT.
-const MAX_UPLOAD_BYTES: u64 = 5 << 30;
+pub const MAX_UPLOAD_BYTES: u64 = 5 << 30;
 /// Signed addresses expire, so they are asked for shortly before they are used.
 const FILES_PER_REQUEST: usize = 500;
 /// An upload may take this long, and a second more for each [`SLOWEST_UPLOAD`] bytes. That is
@@ -40,7 +45,7 @@ const SLOWEST_UPLOAD: u64 = 4 << 10;
 const TRIES: usize = 8;
 
 /// A local file, and what is known of its content.
-struct Hashed {
+pub struct Hashed {
     local: Input,
     digest: Digest,
     checksum: String,
@@ -78,8 +83,7 @@ impl Hashed {
 /// Where each file is in the store, after uploading those that were not.
 pub async fn place_in_store(
     client: &Client,
-    table: &TableName,
-    (is_new, revision): (bool, u64),
+    place: Place<'_>,
     files: Vec<File>,
     progress: &dyn Progress,
 ) -> anyhow::Result<Vec<SourceFile>> {
@@ -94,34 +98,79 @@ pub async fn place_in_store(
         return Ok(placed);
     }
 
-    let connection = client.connection();
-    let (access, kind) = (&connection.store, connection.store.upload_checksum);
-    let registered = if is_new {
-        Vec::new()
-    } else {
-        client.table_files(table).await?.content.source_files(&access.bucket)
-    };
-    let known = registered.iter().filter_map(|file| Some(UploadKey::parse(&file.key)?.digest));
-    let (known, mut copies) = (known.collect(), HashMap::new());
-    let uploader = Arc::new(Uploader {
-        http: rebundle_client::http_client(&access.endpoint, connection.ca_certificate.as_deref())?,
-        store: Box::new(rebundle_s3::connect(access)?),
-        bucket: access.bucket.clone(),
-        registered: registered.into_iter().map(|file| file.key).collect(),
-        has_expired: false.into(),
-        unshown: 0.into(),
-    });
+    let uploads = Uploads::new(client, place, std::iter::empty())?;
     progress.begin("uploading", local.len());
     let groups = local.into_iter().map(|file| file.input).chunks(FILES_PER_REQUEST);
     let groups: Vec<Vec<Input>> = groups.into_iter().map(Iterator::collect).collect();
     for group in groups {
-        let mut unplaced = concurrently(group, || (), |file| Hashed::read(file, kind)).await?;
-        unplaced.iter_mut().for_each(|file| file.start(&mut copies, &known));
-        let mut fruitless_rounds = 0;
-        while let Some(first) = unplaced.first() {
+        placed.extend(uploads.put(uploads.hash(group).await?, progress).await?);
+    }
+    Ok(placed)
+}
+
+/// Those of one import.
+pub struct Uploads<'a> {
+    client: &'a Client,
+    place: Place<'a>,
+    uploader: Arc<Uploader>,
+    /// The digests in the keys that it may find its files under.
+    known: BTreeSet<Digest>,
+    copies: RefCell<HashMap<u128, u128>>,
+}
+
+impl<'a> Uploads<'a> {
+    /// The store has acknowledged the `landed` ones to an earlier try.
+    pub fn new<'b>(
+        client: &'a Client,
+        place: Place<'a>,
+        landed: impl Iterator<Item = &'b FileId>,
+    ) -> anyhow::Result<Self> {
+        let (connection, access) = (client.connection(), &client.connection().store);
+        let landed = landed.filter(|[bucket, ..]| *bucket == access.bucket);
+        let uploader = Uploader {
+            http: rebundle_client::http_client(
+                &access.endpoint,
+                connection.ca_certificate.as_deref(),
+            )?,
+            store: Box::new(rebundle_s3::connect(access)?),
+            bucket: access.bucket.clone(),
+            registered: place.listed.clone(),
+            landed: landed.map(|[_, key, etag]| (key.clone(), etag.clone())).collect(),
+        };
+        let keys = uploader.registered.iter().chain(uploader.landed.keys());
+        let known = keys.filter_map(|key| Some(UploadKey::parse(key)?.digest)).collect();
+        Ok(Self { client, place, uploader: uploader.into(), known, copies: RefCell::default() })
+    }
+
+    pub fn is_listed(&self, upload: &SourceFile) -> bool {
+        self.place.listed.contains(&upload.key)
+    }
+
+    pub async fn hash(&self, group: Vec<Input>) -> anyhow::Result<Vec<Hashed>> {
+        let kind = self.client.connection().store.upload_checksum;
+        concurrently(group, || (), |file| Hashed::read(file, kind)).await
+    }
+
+    /// Keeps their order. Equal files are numbered by the call, and not once it is awaited.
+    pub fn put(
+        &self,
+        mut group: Vec<Hashed>,
+        progress: &dyn Progress,
+    ) -> impl Future<Output = anyhow::Result<Vec<SourceFile>>> {
+        group.iter_mut().for_each(|file| file.start(&mut self.copies.borrow_mut(), &self.known));
+        self.put_numbered(group.into_iter().enumerate().collect(), progress)
+    }
+
+    async fn put_numbered(
+        &self,
+        mut unplaced: Vec<(usize, Hashed)>,
+        progress: &dyn Progress,
+    ) -> anyhow::Result<Vec<SourceFile>> {
+        let (mut placed, mut fruitless_rounds, mut has_expired) = (BTreeMap::new(), 0, false);
+        while let Some((_, first)) = unplaced.first() {
             if fruitless_rounds == TRIES {
                 let key = &first.local.file.key;
-                return Err(match uploader.has_expired.load(Relaxed) {
+                return Err(match has_expired {
                     true => Problem::invalid(format!("the address for /{key} expires at once"))
                         .hint("check the catalog's keys to the store, and its machine's clock"),
                     false => {
@@ -131,28 +180,28 @@ pub async fn place_in_store(
                 }
                 .into());
             }
-            uploader.has_expired.store(false, Relaxed);
+            let (numbers, files): (Vec<_>, Vec<_>) = unplaced.drain(..).unzip();
             let request = UploadRequest {
-                table: table.clone(),
-                digests: unplaced.iter().map(|it| it.digest_at(it.place).to_string()).collect(),
-                checksums: unplaced.iter().map(|it| it.checksum.clone()).collect(),
-                revision: Some(revision),
+                table: self.place.table.clone(),
+                digests: files.iter().map(|it| it.digest_at(it.place).to_string()).collect(),
+                checksums: files.iter().map(|it| it.checksum.clone()).collect(),
+                revision: Some(self.place.revision),
             };
-            let pairs = unplaced.drain(..).zip_eq(client.uploads(&request).await?).collect();
-            let upload = |(file, to)| uploader.clone().upload(file, to);
-            let placed_before = placed.len();
-            let show = || (0..uploader.unshown.swap(0, Relaxed)).for_each(|_| progress.file_done());
-            for outcome in concurrently(pairs, show, upload).await? {
+            let pairs = files.into_iter().zip_eq(self.client.uploads(&request).await?).collect();
+            let (round, placed_before) = (Arc::<Round>::default(), placed.len());
+            let upload = |(file, to)| self.uploader.clone().upload(round.clone(), file, to);
+            let show = || (0..round.unshown.swap(0, Relaxed)).for_each(|_| progress.file_done());
+            for (number, outcome) in zip(numbers, concurrently(pairs, show, upload).await?) {
                 match outcome {
-                    Placing::Placed(file) => placed.push(file),
-                    Placing::Taken(file) | Placing::Expired(file) => unplaced.push(file),
+                    Placing::Placed(file) => drop(placed.insert(number, file)),
+                    Placing::Taken(file) | Placing::Expired(file) => unplaced.push((number, file)),
                 }
             }
-            let has_got_on = placed.len() > placed_before && uploader.has_expired.load(Relaxed);
-            fruitless_rounds += usize::from(!has_got_on);
+            has_expired = round.has_expired.load(Relaxed);
+            fruitless_rounds += usize::from(!has_expired || placed.len() == placed_before);
         }
+        Ok(placed.into_values().collect())
     }
-    Ok(placed)
 }
 
 enum Placing {
@@ -176,20 +225,32 @@ struct Uploader {
     bucket: String,
     /// The keys of the source's current version.
     registered: HashSet<String>,
-    /// One address of those that were signed together has ended, and so have the others.
+    /// Those that an earlier try has uploaded, with their ETags.
+    landed: HashMap<String, String>,
+}
+
+/// The uploads whose addresses were signed together.
+#[derive(Default)]
+struct Round {
+    /// One address has ended, and so have the others.
     has_expired: AtomicBool,
     /// Files that are placed, and that the progress does not show yet.
     unshown: AtomicUsize,
 }
 
 impl Uploader {
-    async fn upload(self: Arc<Self>, file: Hashed, to: Upload) -> anyhow::Result<Placing> {
-        if self.has_expired.load(Relaxed) {
+    async fn upload(
+        self: Arc<Self>,
+        round: Arc<Round>,
+        file: Hashed,
+        to: Upload,
+    ) -> anyhow::Result<Placing> {
+        if round.has_expired.load(Relaxed) {
             return Ok(Placing::Expired(file));
         }
         let path = Path::from(&*to.key);
         let placed = |etag| {
-            self.unshown.fetch_add(1, Relaxed);
+            round.unshown.fetch_add(1, Relaxed);
             let (bucket, key) = (self.bucket.clone(), to.key.clone());
             Placing::Placed(SourceFile { bucket, key, etag, ..file.local.file.clone() })
         };
@@ -204,7 +265,7 @@ impl Uploader {
                     Put::Stored { etag } => Some(etag),
                     Put::Taken => None,
                     Put::Expired => {
-                        self.has_expired.store(true, Relaxed);
+                        round.has_expired.store(true, Relaxed);
                         return Ok(Placing::Expired(file));
                     }
                 }
@@ -230,12 +291,12 @@ impl Uploader {
         Ok(rebundle_s3::get(&*self.store, path, GetOptions::new().with_head(true)).await?.meta)
     }
 
-    /// Whether the source lists the object, and it still has the right bytes. Damage on a disk
-    /// changes no ETag.
+    /// Whether a worker has lately read the object, or the source lists it and it still has the right bytes.
+    /// Damage on a disk changes no ETag.
     async fn holds(&self, stored: &ObjectMeta, digest: Digest) -> anyhow::Result<bool> {
         let (key, etag) = (stored.location.as_ref(), stored.e_tag.as_deref());
         if !self.registered.contains(key) {
-            return Ok(false);
+            return Ok(etag.is_some_and(|etag| self.landed.get(key).is_some_and(|it| it == etag)));
         }
         let is_lost = |it: &Problem| it.kind == ProblemKind::Conflict;
         match Content::read(&*self.store, key, etag, |_| Ok(())).await {
@@ -300,8 +361,7 @@ mod tests {
             store,
             bucket: String::new(),
             registered: HashSet::new(),
-            has_expired: false.into(),
-            unshown: 0.into(),
+            landed: HashMap::new(),
         });
         let (bucket, etag) = Default::default();
         let file = SourceFile {
@@ -319,7 +379,7 @@ mod tests {
         let began = Instant::now();
         let file = Hashed { local, digest: Digest(0), checksum: String::new(), place: 0, copy: 0 };
         let to = Upload { url, key, headers: Default::default() };
-        let error = uploader.upload(file, to).await.err().unwrap();
+        let error = uploader.upload(Arc::default(), file, to).await.err().unwrap();
         assert_eq!(error.downcast::<Problem>().unwrap().kind, ProblemKind::Unavailable);
         assert_eq!(began.elapsed(), Duration::ZERO, "it backed off");
     }
@@ -346,8 +406,7 @@ mod tests {
             store: Box::new(InMemory::new()),
             bucket: String::new(),
             registered: HashSet::new(),
-            has_expired: false.into(),
-            unshown: 0.into(),
+            landed: HashMap::new(),
         };
         let local = Input { store: disk, file };
         let to = Upload { url, key: "a".into(), headers: Default::default() };

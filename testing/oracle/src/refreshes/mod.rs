@@ -4,6 +4,7 @@
 //! After every move, each bundle that `stale` does not list must have its recipe's rows from scratch. A
 //! refresh that is done must have left no other, and one that fails must have had a cause.
 
+mod beside;
 mod model;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,7 @@ use rebundle_model::{BundleId, list_ranges};
 use rebundle_scheduler_core::refresh::Refresh;
 
 use self::model::{Ground, Imports, Model};
-pub use self::users::FIRST_SEED_WITH_REORGS;
+pub use self::users::{FIRST_SEED_BESIDE_RERUNS, FIRST_SEED_WITH_REORGS};
 use self::users::{IMPORTS, Move, Refreshing, TARGETS};
 use crate::drivers::{Driver, End, InProcess, Tables};
 use crate::script::chain::{BUNDLE_BLOCKS, BUNDLES, Chain, Density, Row};
@@ -94,6 +95,7 @@ fn play_moves(seed: u64, sabotaged: Sabotaged, moves: &[Move]) -> Played {
             match next {
                 Move::Command(step) => game.command(step),
                 Move::Refresh(refreshing) => game.refresh(refreshing),
+                Move::Beside(beside) => game.beside(beside),
             }
         }
     }));
@@ -129,16 +131,7 @@ impl Game<'_> {
         self.note_held();
         self.model.take(step, &outcome);
         self.tables = self.product.read();
-        if let (Step::Import(import), End::Done) = (step, outcome.end) {
-            if import.name == Name::Txs {
-                self.chain_end = import.export.blocks.end;
-            }
-            let bundles = 0..import.export.blocks.end.div_ceil(BUNDLE_BLOCKS) as usize;
-            self.imports.insert(
-                import.name,
-                bundles.map(|it| self.rows(import.name, it).to_vec()).collect(),
-            );
-        }
+        self.note_import(step);
         if let (Step::Rollback { .. } | Step::RestoreTo { .. }, End::Done) = (step, outcome.end) {
             self.check_undo(&outcome.committed);
         }
@@ -153,6 +146,16 @@ impl Game<'_> {
             }
         }
         self.check_stale();
+    }
+
+    fn note_import(&mut self, step: &Step) {
+        let Step::Import(import) = step else { return };
+        if import.name == Name::Txs {
+            self.chain_end = import.export.blocks.end;
+        }
+        let bundles = 0..import.export.blocks.end.div_ceil(BUNDLE_BLOCKS) as usize;
+        self.imports
+            .insert(import.name, bundles.map(|it| self.rows(import.name, it).to_vec()).collect());
     }
 
     fn note_held(&mut self) {
@@ -220,7 +223,7 @@ impl Game<'_> {
             tables: named.iter().map(|it| it.to_string().parse().unwrap()).collect(),
             downstream: how.table.is_none(),
             using: how.using.map(|it| it.to_string().parse().unwrap()),
-            allow_shrink: false,
+            ..RefreshRequest::default()
         };
         let using = how.using.iter().map(|it| format!(" --using {it}")).join("");
         writeln!(self.played.commands, "refresh {}{using}", named.iter().join(" ")).unwrap();

@@ -321,6 +321,14 @@ impl Model {
         rows
     }
 
+    /// Whether whole runs have given it its functions, and those read nothing whole.
+    pub fn is_by_bundle(&self, name: Name) -> bool {
+        let is_plain = |it: &(&Run, &Recipe, Option<Bundles>)| {
+            it.1.function.shape != Shape::Ahead && it.1.asked.len() == BUNDLES && it.2.is_some()
+        };
+        self.standing(name).iter().all(is_plain) && !self.has_stopped_run()
+    }
+
     /// Whether a partial or stopped run may leave the function for some blocks unknown.
     pub fn has_rival(&self, name: Name) -> bool {
         self.claims(name, |it| it.is_at_tip).iter().any(|it| it.2.is_none())

@@ -5,6 +5,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use super::beside::{Beside, Event};
 use crate::script::chain::{BLOCKS, BUNDLE_BLOCKS};
 use crate::script::export::{Export, Flaw, Layout};
 use crate::script::function::{Function, Shape};
@@ -14,12 +15,15 @@ pub const IMPORTS: [Name; 2] = [Name::Logs, Name::Txs];
 pub const TARGETS: [Name; 3] = [Name::S, Name::T, Name::U];
 /// Histories from this seed on also have reorgs, a lookup, and functions that read a table whole.
 pub const FIRST_SEED_WITH_REORGS: u64 = 1_000_000_000;
+/// From this one on, they begin with a rerun that stays at work, and every second has those too.
+pub const FIRST_SEED_BESIDE_RERUNS: u64 = 2_000_000_000;
 const MOVES: usize = 16;
 
 #[derive(Clone, Debug)]
 pub enum Move {
     Command(Step),
     Refresh(Refreshing),
+    Beside(Beside),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -43,6 +47,7 @@ impl Move {
         let steps = match self {
             Self::Command(step) => std::slice::from_ref(step),
             Self::Refresh(it) => &it.meanwhile,
+            Self::Beside(_) => return true,
         };
         steps.iter().any(|it| matches!(it, Step::Import(_)))
     }
@@ -59,14 +64,23 @@ struct Users {
 
 pub fn moves(seed: u64) -> Vec<Move> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let has_reorgs = seed >= FIRST_SEED_WITH_REORGS;
+    let is_beside = seed >= FIRST_SEED_BESIDE_RERUNS;
+    let has_reorgs = if is_beside { seed % 2 == 1 } else { seed >= FIRST_SEED_WITH_REORGS };
     let mut users =
         Users { is_staging: rng.random(), has_reorgs, forks: 0, rng, end: 0, runs: Vec::new() };
     let mut steps = users.append(1000);
+    if is_beside && users.rng.random() {
+        // The rerun's only bundle is then the one that grows.
+        users.end = users.pick(&[750, 750, 1250]);
+        steps = IMPORTS.map(|it| users.import(it, 0, Mode::Plain, None)).into();
+    }
     steps.extend(has_reorgs.then(|| users.list()));
     steps.extend(TARGETS.map(|into| users.run(into, false, RunOptions::default())));
     let mut moves = Vec::from_iter(steps.into_iter().map(Move::Command));
-    if seed % 5 == 1 {
+    for _ in 0..if is_beside { users.pick(&[1, 1, 2]) } else { 0 } {
+        moves.extend([Move::Beside(users.beside()), Move::Refresh(Refreshing::default())]);
+    }
+    if seed % 5 == 1 && !is_beside {
         // Chance seldom undoes the very run that a refresh is carrying into new bundles.
         let steps = [vec![users.run(Name::S, false, RunOptions::default())], users.append(1000)];
         moves.extend(steps.concat().into_iter().map(Move::Command));
@@ -74,7 +88,7 @@ pub fn moves(seed: u64) -> Vec<Move> {
         let meanwhile = vec![Step::Rollback { id: users.id(Name::S), of }];
         moves.push(Move::Refresh(Refreshing { meanwhile, ..Refreshing::default() }));
     }
-    for _ in 0..MOVES {
+    for _ in 0..if is_beside { MOVES / 2 } else { MOVES } {
         match users.rng.random_ratio(2, 5) {
             true => moves.push(Move::Refresh(users.refresh())),
             false => moves.extend(users.command().into_iter().map(Move::Command)),
@@ -132,6 +146,32 @@ impl Users {
             is_cancelled: is_raced && self.rng.random_ratio(1, 6),
             is_restarted: is_raced && self.runs.len().is_multiple_of(3),
         }
+    }
+
+    fn beside(&mut self) -> Beside {
+        let (into, options) = (self.pick(&[Name::S, Name::S, Name::T]), self.options());
+        let options = RunOptions {
+            cancel_after: None,
+            bundles: options.bundles.filter(|_| self.rng.random()),
+            ..options
+        };
+        let (rerun, mut events) = (self.run(into, false, options), Vec::new());
+        for _ in 0..self.rng.random_range(1..5) {
+            events.extend(self.rng.random_ratio(1, 3).then_some(Event::Work));
+            if self.has_reorgs && self.rng.random_ratio(1, 3) {
+                events.push(Event::Imports(self.reorg()));
+            } else if self.end < BLOCKS {
+                let (start, more) = (self.end, self.pick(&[250, 250, 500, 1000]));
+                self.end = (start + more).min(BLOCKS);
+                events.push(Event::Imports(
+                    IMPORTS.map(|it| self.import(it, start, Mode::Append, None)).into(),
+                ));
+            }
+            events.extend(self.rng.random_ratio(1, 8).then_some(Event::Restart));
+            let is_raced = self.rng.random_ratio(1, 4);
+            events.extend(self.rng.random_ratio(5, 6).then_some(Event::Refresh { is_raced }));
+        }
+        Beside { rerun, events, is_cancelled: self.rng.random_ratio(1, 5) }
     }
 
     fn command(&mut self) -> Vec<Step> {

@@ -1,6 +1,6 @@
 //! The rounds in which the scheduler's server drives each refresh. Anything may happen between two steps.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use rebundle_catalog_core::refresh as planner;
 use rebundle_model::api::refresh::RefreshRequest;
@@ -20,9 +20,9 @@ use crate::scenario::{Body, Request, SOURCE, name};
 #[derive(Debug)]
 pub enum Step {
     Observe,
-    /// These two have the tables that runs were writing before it observed.
-    Plan(BTreeSet<TableName>),
-    Advance(BTreeSet<TableName>, Box<Result<RefreshPlan, Problem>>),
+    /// These two have the runs that were at work before it observed.
+    Plan(BTreeMap<RunId, TableName>),
+    Advance(BTreeMap<RunId, TableName>, Box<Result<RefreshPlan, Problem>>),
     Start(Vec<(RunId, Pass)>),
 }
 
@@ -35,8 +35,8 @@ impl Server {
             let request = RefreshRequest {
                 tables: vec![name(SOURCE)],
                 downstream: true,
-                using: None,
                 allow_shrink: true,
+                ..RefreshRequest::default()
             };
             let mut question =
                 PlanQuestion { request, at: env.clock(self.pid).wall, ..PlanQuestion::default() };
@@ -58,19 +58,22 @@ impl Server {
         {
             return Ok(());
         }
-        let writing: BTreeSet<_> = self.core.writers_by_run().into_values().collect();
+        let mut writing = self.core.writers_by_run();
         let next = match step {
             Step::Observe => {
                 refresh.awaited().into_iter().for_each(|run| self.observe(env, &mut refresh, run));
                 Step::Plan(writing)
             }
-            Step::Plan(busy) => {
-                let plan = planner::plan(&env.catalog_state.records, refresh.question());
+            Step::Plan(earlier) => {
+                let question = refresh.question_beside(earlier.keys());
+                let plan = planner::plan(&env.catalog_state.records, &question);
                 plan.iter().try_for_each(|it| env.oracle.planned(refresh.question(), it))?;
-                Step::Advance(busy, plan.into())
+                Step::Advance(earlier, plan.into())
             }
-            Step::Advance(busy, plan) => {
-                let steps = refresh.advance(now, *plan, &(&busy | &writing));
+            Step::Advance(earlier, plan) => {
+                writing.extend(earlier);
+                let busy = plan.iter().flat_map(|it| it.busy(&writing)).collect();
+                let steps = refresh.advance(now, *plan, &busy);
                 assert!(steps.amendments.is_empty(), "nothing is undone or retracted here");
                 Step::Start(steps.runs)
             }

@@ -28,7 +28,7 @@ pub enum Input {
     Deed(usize, Deed),
     Stray(Reply),
     Read(ReadId, Lookup),
-    FetchListing(TableId, TableVersion),
+    FetchListing(TableId, TableVersion, u64),
     /// The function of this submit has been tried on a sample.
     Checked(Box<(Try, Described)>),
     Refresh(RunId, Step),
@@ -154,9 +154,11 @@ impl Server {
                 };
                 self.later(env, Input::Core(Event::Loaded { read, records }));
             }
-            Input::FetchListing(table, version) => match env.get_listing(table, version)? {
-                listing @ Some(_) => self.inbox.push(Event::Listing { table, version, listing }),
-                None => env.post(500, self.pid, Input::FetchListing(table, version)),
+            Input::FetchListing(table, version, from) => match env.get_listing(table, version)? {
+                listing @ Some(_) => {
+                    self.inbox.push(Event::Listing { table, version, from, listing })
+                }
+                None => env.post(500, self.pid, Input::FetchListing(table, version, from)),
             },
         }
         Ok(())
@@ -195,8 +197,8 @@ impl Server {
         match action {
             Action::Write { ticket, changes } => env.write(self.pid, ticket, changes),
             Action::Read { read, lookup } => self.later(env, Input::Read(read, lookup)),
-            Action::FetchListing { table, version } => {
-                self.later(env, Input::FetchListing(table, version));
+            Action::FetchListing { table, version, from } => {
+                self.later(env, Input::FetchListing(table, version, from));
             }
             Action::ToWorker { link: LinkId(link), message } => {
                 let durable = holds_term.then_some(&env.scheduler_state.records);

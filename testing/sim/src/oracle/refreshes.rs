@@ -1,8 +1,9 @@
-//! A refresh never changes a bundle's function, nor takes it back to earlier input. What its plan calls
+//! A refresh never takes a bundle back to earlier input, and changes its function only to that of a rerun that
+//! has ceded it. What its plan calls
 //! fresh has the rows of the pinned import.
 
 use rebundle_catalog_core::records::TableKind;
-use rebundle_model::refresh::{PlanQuestion, RefreshPlan};
+use rebundle_model::refresh::{PlanQuestion, RefreshPlan, Remaking};
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleId, JobId, RunSeq, TableId};
 
@@ -58,13 +59,16 @@ impl Oracle {
             ensure!(is_later || is_same, Promise::P7, "{id} went back to earlier input");
         }
         let Some(remaking) = run.open.remaking() else { return Ok(run.opened.seq) };
+        let is_owed = |it: &Remaking| it.beside.contains(&remaking.steps[0].run);
+        let catches_up = old.and_then(|it| it.open.remaking()).is_some_and(is_owed);
+        self.refresh_events.extend(catches_up.then_some(RefreshEvent::CaughtUp));
         ensure!(
-            old.is_none_or(|it| it.function == run.function),
+            old.is_none_or(|it| it.function == run.function) || catches_up,
             Promise::P7,
             "{id} changed its function"
         );
         let is_direct = self.is_imported(run.source());
-        let place = seq.unwrap_or(remaking.steps[0].run);
+        let place = seq.into_iter().fold(remaking.steps[0].run, Ord::max);
         self.refresh_events.insert(if is_direct {
             RefreshEvent::RemadeFromImport
         } else {
@@ -80,6 +84,17 @@ impl Oracle {
         self.refresh_events.insert(RefreshEvent::GaveWay);
         matches!(&self.tables[&table].kind, TableKind::Target(it) if it.turn != premise.turn)
             || self.holder(table, id.bundle).is_some_and(|it| it.version > premise.version)
+    }
+
+    /// Whether a refresh has made the job's bundle beside its run.
+    pub(super) fn cedes(&mut self, id: &JobId) -> bool {
+        let opened = &self.runs[&id.run].opened;
+        let holder = self
+            .holder(opened.table, id.bundle)
+            .and_then(|it| self.runs[&it.by.run].open.remaking());
+        let cedes = holder.is_some_and(|it| it.beside.contains(&opened.seq));
+        self.refresh_events.extend(cedes.then_some(RefreshEvent::Ceded));
+        cedes
     }
 
     /// Whether a refresh has made the job's bundle from later input.

@@ -325,7 +325,7 @@ impl Oracle {
         let table = self.runs[&id.run].opened.table;
         match (&job.outcome, &job.manifest) {
             (Outcome::Committed { .. }, _) => {}
-            (Outcome::Superseded { .. }, _) if self.gives_way(id) => {}
+            (Outcome::Superseded { .. }, _) if self.gives_way(id) || self.cedes(id) => {}
             (Outcome::Superseded { .. }, _) => self.check_superseded(id)?,
             (Outcome::Conflicted { .. }, _)
                 if self.may_be_outgrown(id) || self.is_behind_a_refresh(id) => {}

@@ -6,7 +6,7 @@ use rebundle_model::job::{Manifest, Outcome};
 
 use super::{CommitTxn, unknown_run};
 use crate::Result;
-use crate::commands::{repair, unchanged, undo};
+use crate::commands::{remake, repair, unchanged, undo};
 use crate::guards::erasure::{Comparison, Objection};
 use crate::guards::staged;
 use crate::state::keys;
@@ -21,6 +21,8 @@ pub(super) enum Ruling {
     Answer(JobAnswer),
     /// This is recorded, without a swap.
     Refuse(Outcome),
+    /// The run leaves the bundle to this remake, and stands as if it had written it.
+    Cede(RunId),
     /// This content takes the place of what is held, if its files are sound.
     Swap { held: Option<Held>, content: Option<Content>, comparison: Option<Comparison> },
 }
@@ -104,6 +106,9 @@ impl CommitTxn<'_, '_> {
             && self.txn.find(&keys::name_seq(name))? >= Some(run.opened.seq)
         {
             return Ok(Ruling::Refuse(Outcome::Superseded { by: held.job.run.clone() }));
+        }
+        if let Some(held) = held.as_ref().filter(|it| remake::is_ceded(run, it)) {
+            return Ok(Ruling::Cede(held.job.run.clone()));
         }
         // A run that was sent before a repair may be accepted after it, and its rows are still newer.
         if let Some(held) =

@@ -9,7 +9,7 @@ use rebundle_model::catalog_link::{CallAnswer, Commit};
 use rebundle_model::{JobId, Problem, Tick};
 
 use super::CommitTxn;
-use crate::commands::unchanged;
+use crate::commands::{remake, unchanged};
 use crate::guards::erasure::{Comparison, Objection};
 use crate::guards::staged::{Lookup, Sighting, Suspects, ToCheck, Verdict};
 use crate::state::keys;
@@ -122,7 +122,8 @@ impl CommitTxn<'_, '_> {
             return Ok(None);
         };
         let held = self.txn.find(&keys::partition(run.opened.table, job.bundle))?;
-        let Some(old) = held.filter(|it| it.seq < run.opened.seq).and_then(|it| it.content) else {
+        let held = held.filter(|it| it.seq < run.opened.seq && !remake::is_ceded(run, it));
+        let Some(old) = held.and_then(|it| it.content) else {
             return Ok(None);
         };
         let into = (run, &self.tables[&run.opened.table]);

@@ -7,6 +7,7 @@ use super::{Cause, Leftover};
 use crate::lineage::history::{Bases, History};
 use crate::lineage::likeness::Likeness;
 use crate::lineage::recipes::{self, Recipes, is_alike};
+use crate::state::load;
 use crate::{Records, Result};
 
 pub(super) fn leftovers(
@@ -29,8 +30,16 @@ pub(super) fn leftovers(
                 history.age(*it) < origin && !is_alike(&likeness, history.recipe(*it), recipe)
             })
         };
-        let bundles =
+        let mut bundles =
             bases.bundles(&since.intersection(&asked.blocks).difference(&writer.bundles), lacks_it);
+        // It takes those only at its end. To ask how far it has got would never end while it commits.
+        if let Some(beside) = bases.made_beside().get(&writer.seq)
+            && let (run, progress) = load::run_and_progress(records, &writer.run)?
+            && !progress.closed
+            && progress.settled < run.bundles.len()
+        {
+            bundles = bundles.difference(beside);
+        }
         if !bundles.is_empty() {
             found.push(Leftover { bundles, run: writer.seq, cause: Cause::NotRefreshed });
         }

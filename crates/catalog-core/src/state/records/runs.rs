@@ -52,7 +52,7 @@ pub struct Diffing {
 pub struct Progress {
     /// Bundles that are committed or superseded.
     pub settled: u64,
-    /// The table version that the run's first swap made.
+    /// The table version that the run's first swap made, or in which it first ceded a bundle.
     pub first_swap: Option<TableVersion>,
     pub closed: bool,
     /// None for a run that may shrink its table. One that format 2 opened gets it at its release.
@@ -115,6 +115,13 @@ impl Run {
     /// Whether it is an update, a rollback or a restore. Any other run replaces rows whole.
     pub(crate) fn builds_on_target(&self) -> bool {
         self.repairs.is_none() && self.sources.contains(&self.opened.table)
+    }
+
+    /// A user's run that replaces its bundles' rows without reading them.
+    pub(crate) fn is_rerun(&self) -> bool {
+        let has_other_purpose =
+            self.repairs.is_some() || self.remakes.is_some() || self.diff.is_some();
+        !has_other_purpose && self.rolls_back.is_none() && !self.builds_on_target()
     }
 
     pub(crate) fn standing<'a>(

@@ -5,26 +5,30 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 use rebundle_model::ends::Ends;
-use rebundle_model::refresh::PlanQuestion;
+use rebundle_model::refresh::{Deferral, PlanQuestion};
 use rebundle_model::{
     BlockRange, BlockSet, BundleId, BundleSet, Coverage, RunSeq, TableId, UnixMillis,
 };
 
 use super::Imports;
+use super::beside::{self, Company};
 use super::graph::{Graph, Node};
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::arms::Shortening;
 use crate::lineage::ends::{Source, Target, Union, pruned};
-use crate::lineage::recipes::Unknown;
+use crate::lineage::recipes::{Unknown, onwards};
 use crate::lineage::stale::{Causes, Sources};
 use crate::lineage::{arms, coverage, inputs, stale};
 use crate::state::ancestry::unite;
+use crate::state::retractions::Retractions;
+use crate::state::writers::Recipe;
 use crate::{Records, Result};
 
 pub(super) struct Assessor<'a> {
     records: &'a dyn Records,
-    at: UnixMillis,
-    served: Vec<TableId>,
+    question: &'a PlanQuestion,
+    /// The bundles in which any of the imports has had a retraction.
+    retracted: BundleSet,
     pub imports: Imports,
     sources: Sources<'a>,
     held: BTreeMap<TableId, Vec<Applied>>,
@@ -36,7 +40,13 @@ pub(super) struct Assessor<'a> {
 pub(super) struct Assessment {
     pub causes: Causes,
     pub stale: BundleSet,
+    /// Those of them that are not left until later.
+    pub due: BundleSet,
+    pub company: Company,
+    /// Some input has bundles that are due.
     pub has_stale_input: bool,
+    /// Those of the stale bundles in which its sources have gained blocks.
+    lacking: BundleSet,
     /// Those of the stale bundles that it is no longer to have.
     pub surplus: BundleSet,
     /// Those of them with a gap that no run of their recipe skips.
@@ -52,42 +62,69 @@ pub(super) struct Assessment {
 }
 
 impl<'a> Assessor<'a> {
-    pub fn new(records: &'a dyn Records, graph: &Graph, question: &PlanQuestion) -> Result<Self> {
+    pub fn new(
+        records: &'a dyn Records,
+        graph: &Graph,
+        question: &'a PlanQuestion,
+    ) -> Result<Self> {
         let mut held = BTreeMap::new();
         for Node { table, history, bases, .. } in &graph.nodes {
             held.insert(table.id, applied::of(records, history, bases)?);
         }
         let imports = pin(records, graph, question, held.values().flatten())?;
-        let mut assessed = BTreeMap::new();
+        let (mut assessed, mut retracted) = (BTreeMap::new(), BundleSet::default());
         for pin in imports.values() {
+            retracted = retracted.union(&Retractions::load(records, pin.id)?.bundles());
             let blocks = coverage::recorded(records, pin.id, pin.version)?.blocks;
             assessed.insert(pin.id, Rc::new(Assessment { blocks, ..Assessment::default() }));
         }
         let sources =
             Sources::at(records, imports.values().map(|it| (it.id, it.version)).collect());
-        let is_outside =
-            |it: &&Node| question.stage.as_ref().is_some_and(|own| !own.holds(&it.table.name));
-        let outside = graph.nodes.iter().filter(is_outside);
-        Ok(Self {
-            records,
-            at: question.at,
-            served: question.served.iter().copied().chain(outside.map(|it| it.table.id)).collect(),
-            imports,
-            sources,
-            held,
-            assessed,
-        })
+        Ok(Self { records, question, retracted, imports, sources, held, assessed })
     }
 
     /// Its inputs must have been assessed.
     pub fn assess(&mut self, node: &Node) -> Result<Rc<Assessment>> {
+        let mut found = self.find_stale(node)?;
+        let PlanQuestion { request, only_new, .. } = self.question;
+        let above = node.inputs().map(|input| {
+            let is_whole = |it: &Recipe| {
+                it.whole.iter().filter_map(|it| node.source(it)).any(|it| it.id == input.id)
+            };
+            (input, &self.assessed[&input.id].company, node.has_recipe(is_whole))
+        });
+        let only_new = only_new.contains(&node.table.id);
+        let new = || self.new_bundles(node, &found);
+        found.company = Company::of((node, &found), &above.collect_vec(), only_new, new)?;
+        found.due = found.stale.difference(&found.company.deferred);
+        if request.catch_up {
+            found.due = found.due.intersection(&beside::unfixed(node)).difference(&found.surplus);
+            found.company.deferral.take_if(|it| matches!(it, Deferral::AllButNew(_)));
+        }
+        let found = Rc::new(found);
+        self.assessed.insert(node.table.id, found.clone());
+        Ok(found)
+    }
+
+    /// Those of its stale bundles that are not to wait for a rerun: where the chain has grown or forked, and
+    /// where an earlier one has yet to get its way.
+    fn new_bundles(&self, node: &Node, found: &Assessment) -> Result<BundleSet> {
+        let start = node.bases.within(0..u64::MAX).next().map_or(0, |it| it.0.start);
+        let suspect = found.stale.intersection(&self.retracted);
+        let new = found.lacking.intersection(&onwards(start)).union(&found.surplus);
+        let new = new.union(&beside::reorganised(self.records, &node.table, &suspect)?);
+        Ok(new.union(&beside::unfixed(node)).intersection(&found.stale))
+    }
+
+    fn find_stale(&mut self, node: &Node) -> Result<Assessment> {
         let Node { table, history, bases, recipes, .. } = node;
         let applied = self.held.remove(&table.id).expect("each is assessed once");
         let has = coverage::of(self.records, table)?.blocks;
-        if self.served.contains(&table.id) {
-            let found = Rc::new(Assessment { blocks: has, ..Assessment::default() });
-            self.assessed.insert(table.id, found.clone());
-            return Ok(found);
+        let PlanQuestion { request, served, stage, at, .. } = self.question;
+        let is_outside = stage.as_ref().is_some_and(|own| !own.holds(&table.name))
+            || request.catch_up && !request.tables.contains(&table.name);
+        if served.contains(&table.id) || is_outside {
+            return Ok(Assessment { blocks: has, ..Assessment::default() });
         }
         let causes = stale::outdated(&mut self.sources, table, history, &applied)?;
         let clock = applied.iter().filter_map(Applied::clock).max();
@@ -97,7 +134,7 @@ impl<'a> Assessor<'a> {
                 recipe.may_read_clock.or(history.recipe(*run).may_read_clock) == Some(true);
             let clock =
                 recipe.asked.as_ref().map_or(may_read.then(UnixMillis::default), |it| it.clock);
-            if clock.is_some_and(|own| remake.as_ref().map_or(own, |it| it.2) < self.at) {
+            if clock.is_some_and(|own| remake.as_ref().map_or(own, |it| it.2) < *at) {
                 found.note("its rows depend on `now()`", bundles);
             }
         }
@@ -138,8 +175,6 @@ impl<'a> Assessor<'a> {
             found.note(cause, &bundles.difference(&found.stale));
             found.stale = found.stale.union(&bundles);
         }
-        let found = Rc::new(found);
-        self.assessed.insert(table.id, found.clone());
         Ok(found)
     }
 
@@ -156,7 +191,7 @@ impl<'a> Assessor<'a> {
         for step in recipe.iter().map(|it| node.history.recipe(*it)) {
             for (inputs, is_whole) in [(&step.inputs, false), (&step.whole, true)] {
                 for source in inputs.iter().filter_map(|it| node.source(it)) {
-                    let Assessment { stale, blocks, .. } = &*self.assessed[&source.id];
+                    let Assessment { stale, due, blocks, .. } = &*self.assessed[&source.id];
                     let version =
                         self.imports.get(&source.id).map_or(source.version, |it| it.version);
                     if !is_whole && bundled.iter().all(|it| it.pin.0 != source.id) {
@@ -169,7 +204,7 @@ impl<'a> Assessor<'a> {
                         let reached =
                             if is_whole { made.clone() } else { made.intersection(stale) };
                         found.note(format!("the source `{}` is stale", source.name), &reached);
-                        found.has_stale_input = true;
+                        found.has_stale_input |= !due.is_empty();
                     }
                 }
             }
@@ -219,10 +254,12 @@ impl<'a> Assessor<'a> {
                     let moved = blocks.intersection(&between.into()).bundles();
                     let moved = moved.intersection(its).intersection(&made);
                     found.note_if_fresh("an arm of its union ends at another block", &moved);
+                    found.lacking = found.lacking.union(&moved);
                 }
             }
         }
         let lacking = sound.difference(has).bundles();
+        found.lacking = found.lacking.union(&lacking);
         found.note("it is due, and not made", &lacking.difference(&made));
         found.note_if_fresh("its sources have more of its blocks", &lacking);
         let gaps = gaps.difference(has).bundles().difference(&skipped.bundles());

@@ -6,11 +6,12 @@ use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
 use rebundle_model::ends::Arms;
 use rebundle_model::refresh::PlanQuestion;
-use rebundle_model::{BlockRange, BundleSet, Problem, RunSeq, TableId, TableName};
+use rebundle_model::{BlockRange, BundleSet, Problem, RunId, RunSeq, TableId, TableName};
 
+use super::beside::{AtWork, Writers};
 use crate::guards::{redo, redo_sources};
 use crate::lineage::history::{Bases, History};
-use crate::lineage::recipes::{self, Recipes, Unknown, onwards};
+use crate::lineage::recipes::{Recipes, Unknown, onwards};
 use crate::state::marks::Input;
 use crate::state::provenance::Provenance;
 use crate::state::records::{Table, TableKind};
@@ -23,6 +24,7 @@ pub(super) struct Graph {
     /// Inputs first.
     pub nodes: Vec<Node>,
     pub left_out: Vec<TableName>,
+    pub unopened: BTreeSet<RunId>,
 }
 
 pub(super) struct Node {
@@ -31,6 +33,7 @@ pub(super) struct Node {
     /// Of the rows that it has.
     pub bases: Bases,
     pub recipes: Recipes,
+    pub writers: Writers,
     /// The bundles whose function is unknown only for the rows that they have.
     pub disputed: BundleSet,
     /// The recipe that `--using` names, if it is this table's.
@@ -50,6 +53,8 @@ impl Graph {
         let request = &question.request;
         let using = request.using.clone().map(|it| redo::redone(records, &Redo::of(it)));
         let using = using.transpose()?.map(|it| (it.opened.table, it.opened.seq));
+        let mut at_work = AtWork::load(records, &question.at_work)?;
+        let mut load = |table: Table| Node::load(records, at_work.take(table.id), table, using);
         let mut pending: Vec<_> =
             request.tables.iter().map(|it| load::table(records, it)).try_collect()?;
         let (mut others, mut left_out) = (BTreeMap::new(), Vec::new());
@@ -61,7 +66,7 @@ impl Graph {
             for table in
                 load::tables(records)?.into_iter().filter(|it| is_target(it) && !is_staged(it))
             {
-                others.insert(table.id, Node::load(records, table, using)?);
+                others.insert(table.id, load(table)?);
             }
             // It finds the cycles.
             others = in_order(others).into_iter().map(|it| (it.table.id, it)).collect();
@@ -74,7 +79,7 @@ impl Graph {
         while let Some(table) = pending.pop() {
             if is_target(&table) && !covered.contains_key(&table.id) {
                 let known = others.remove(&table.id);
-                let node = known.map_or_else(|| Node::load(records, table, using), Ok)?;
+                let node = known.map_or_else(|| load(table), Ok)?;
                 pending.extend(node.inputs().cloned());
                 covered.insert(node.table.id, node);
             }
@@ -87,7 +92,7 @@ impl Graph {
         }
         left_out.retain(|it| !covered.contains_key(&it.id));
         let left_out = left_out.into_iter().map(|it| it.name).sorted().collect();
-        Ok(Self { nodes: in_order(covered), left_out })
+        Ok(Self { nodes: in_order(covered), left_out, unopened: at_work.unopened })
     }
 }
 
@@ -155,10 +160,15 @@ fn in_order(mut left: BTreeMap<TableId, Node>) -> Vec<Node> {
 }
 
 impl Node {
-    fn load(records: &dyn Records, table: Table, using: Option<(TableId, RunSeq)>) -> Result<Self> {
+    fn load(
+        records: &dyn Records,
+        writers: Writers,
+        table: Table,
+        using: Option<(TableId, RunSeq)>,
+    ) -> Result<Self> {
         let history = History::load(records, table.id)?;
-        let mut recipes = recipes::of(records, &history)?;
         let bases = history.bases(&summaries::current(records, &table)?);
+        let mut recipes = writers.recipes(records, &history, &bases)?;
         recipes.unknown.extend(unclaimed(&history, &recipes, &bases));
         let outranked = outranked(&history, &recipes, &bases);
         let disputed =
@@ -195,7 +205,12 @@ impl Node {
                 }
             }
         }
-        Ok(Self { table, history, bases, recipes, disputed, using, sources, obstacle })
+        Ok(Self { table, history, bases, recipes, writers, disputed, using, sources, obstacle })
+    }
+
+    /// Whether that is so of any function that some bundle is to have.
+    pub fn has_recipe(&self, is_so: impl Fn(&Recipe) -> bool) -> bool {
+        self.recipes.bundles.keys().flatten().any(|it| is_so(self.history.recipe(*it)))
     }
 
     /// None for an update's own table, and where there is an obstacle.

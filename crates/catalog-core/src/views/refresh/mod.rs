@@ -2,15 +2,17 @@
 //!
 //! - `graph`: the tables that a refresh covers, with their recipes and sources.
 //! - `assess`: the stale bundles of each, inputs first.
+//! - `beside`: which of those wait for other runs.
 //! - `passes`: the runs that would make them.
 //! - `standing`: the recipes that an apply compares its models with.
 
 mod assess;
+mod beside;
 mod graph;
 mod passes;
 mod standing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::api::lineage::Lineage;
@@ -18,9 +20,11 @@ use rebundle_model::api::refresh::{RefreshRequest, StaleRange};
 use rebundle_model::api::undo::Stale;
 use rebundle_model::refresh::{PlanQuestion, RefreshPlan, TablePlan};
 use rebundle_model::table::TablePin;
-use rebundle_model::{BlockRange, BundleSet, RunSeq, TableId, TableName, UnixMillis};
+use rebundle_model::{BlockRange, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis};
 
 use self::assess::Assessor;
+use self::beside::Company;
+pub(crate) use self::beside::made_beside;
 use self::graph::Graph;
 pub use self::standing::standings;
 use crate::commands::reservations;
@@ -52,7 +56,10 @@ fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Re
             name: node.table.name.clone(),
             inputs: node.inputs().map(|it| it.name.clone()).collect(),
             stale: found.stale.len(),
+            due: found.due.len(),
             later: found.later.clone(),
+            beside: found.company.runs.keys().cloned().collect(),
+            deferral: found.company.deferral.clone(),
             work: crate::unless_unreadable(passes::of(
                 records,
                 (question, after),
@@ -68,13 +75,24 @@ fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Re
         .flat_map(|it| it.imports())
         .any(|it| assessor.imports[&it.id].version < it.version);
     let imports = assessor.imports.into_values().collect();
-    Ok(RefreshPlan { imports, after, is_behind, tables, left_out: graph.left_out })
+    let Graph { left_out, unopened, .. } = graph;
+    Ok(RefreshPlan { imports, after, is_behind, tables, left_out, unopened })
 }
 
 /// With all that a stale input might change. In block order.
 pub fn stale(records: &dyn Records, name: &TableName, at: UnixMillis) -> Result<Vec<StaleRange>> {
+    stale_beside(records, name, at, BTreeSet::new())
+}
+
+/// Likewise, and which of those wait for the runs `at_work`.
+pub fn stale_beside(
+    records: &dyn Records,
+    name: &TableName,
+    at: UnixMillis,
+    at_work: BTreeSet<RunId>,
+) -> Result<Vec<StaleRange>> {
     let request = RefreshRequest { tables: vec![name.clone()], ..RefreshRequest::default() };
-    let question = PlanQuestion { request, at, ..PlanQuestion::default() };
+    let question = PlanQuestion { request, at, at_work, ..PlanQuestion::default() };
     let (id, graph) = (load::table(records, name)?.id, Graph::load(records, &question)?);
     let mut assessor = Assessor::new(records, &graph, &question)?;
     for node in &graph.nodes {
@@ -85,7 +103,10 @@ pub fn stale(records: &dyn Records, name: &TableName, at: UnixMillis) -> Result<
                 end,
                 cause,
             };
-            return Ok(stale::listed(&found.causes).into_iter().map(range).collect());
+            let (mut causes, Company { deferral, deferred, .. }) =
+                (found.causes.clone(), &found.company);
+            causes.extend(deferral.as_ref().map(|it| (it.cause().into(), deferred.clone())));
+            return Ok(stale::listed(&causes).into_iter().map(range).collect());
         }
     }
     Ok(Vec::new())

@@ -14,6 +14,7 @@ use rebundle_model::{BundleSet, Problem, ProblemKind, RunSeq, UnixMillis, list_r
 
 use super::Imports;
 use super::assess::Assessment;
+use super::beside::Company;
 use super::graph::Node;
 use crate::guards::checks;
 use crate::lineage::half_rewritten::moved::can_move_rows;
@@ -33,6 +34,7 @@ struct Planner<'a> {
     imports: &'a Imports,
     node: &'a Node,
     gaps: &'a BundleSet,
+    company: &'a Company,
     ends: &'a BTreeMap<Vec<RunSeq>, Ends>,
 }
 
@@ -41,19 +43,21 @@ pub(super) fn of(
     (question, after): (&PlanQuestion, RunSeq),
     imports: &Imports,
     node: &Node,
-    Assessment { causes, stale, has_stale_input, surplus, gaps, clock, ends, .. }: &Assessment,
+    found: &Assessment,
 ) -> Result<Vec<Work>> {
+    let Assessment { causes, stale, due, company, has_stale_input, gaps, clock, ends, .. } = found;
     let (Node { table, recipes, .. }, planner) =
-        (node, Planner { records, imports, node, gaps, ends });
+        (node, Planner { records, imports, node, gaps, ends, company });
     if let Some(obstacle) = &node.obstacle {
         return Err(obstacle.clone());
     }
-    let choice = choice(node, after, question.at);
-    let due = stale.difference(surplus);
-    let unknown = recipes.unknown.iter().find(|it| it.bundles.intersects(&due));
+    // A run at work may yet settle what is unknown.
+    let choice = choice(node, after, question.at).filter(|_| node.writers.reruns().is_empty());
+    let (surplus, to_make) = (due.intersection(&found.surplus), due.difference(&found.surplus));
+    let unknown = recipes.unknown.iter().find(|it| it.bundles.intersects(&to_make));
     if let (Some(unknown), None) = (unknown, &choice) {
-        return Err(unknown_function(node, unknown, &due));
-    } else if choice.is_none() && (*has_stale_input || stale.is_empty()) {
+        return Err(unknown_function(node, unknown, &to_make));
+    } else if choice.is_none() && (*has_stale_input || due.is_empty()) {
         return Ok(Vec::new());
     } else if !question.may_write(&table.name) {
         let message = format!("`{}` is stale, and not yours to write", table.name);
@@ -72,14 +76,14 @@ pub(super) fn of(
         let removal = Removal { name, tables, turn: target.turn, bundles };
         return Ok(vec![Work::Amendment(Amendment::Removal(removal))]);
     }
-    let replaced: u64 = summaries::held(records, table.id, stale)?.iter().map(|it| it.rows).sum();
+    let replaced: u64 = summaries::held(records, table.id, due)?.iter().map(|it| it.rows).sum();
     let rows = RowCount { before: table.totals.rows, after: table.totals.rows - replaced };
     let premise = Premise { version: table.version, turn: target.turn, rows };
     let held = node.bases.bundles(&summaries::every_bundle(), |_| true);
     // A later run or refresh may have made some rows, which must not go back to an earlier time.
     let at = question.at.max(clock.unwrap_or_default());
     let (mut passes, for_meaning) = (Vec::new(), only_for_meaning(causes));
-    for (recipe, bundles) in recipes.bundles.iter().filter(|(_, its)| its.intersects(stale)) {
+    for (recipe, bundles) in recipes.bundles.iter().filter(|(_, its)| its.intersects(due)) {
         let step = |&run| {
             let tables = planner.tables(run).filter(|it| it.id != table.id);
             RemakingStep {
@@ -90,8 +94,11 @@ pub(super) fn of(
             }
         };
         let steps = recipe.iter().rev().map(step).collect();
-        let remaking = Remaking { table: table.id, premise, at, steps, may_trail: false };
-        for (checks, its) in planner.by_checks(recipe, bundles.intersection(stale), &for_meaning)? {
+        let beside = node.writers.reruns().into_iter().collect();
+        let ahead_of = company.runs.values().copied().collect();
+        let remaking =
+            Remaking { table: table.id, premise, at, steps, may_trail: false, beside, ahead_of };
+        for (checks, its) in planner.by_checks(recipe, bundles.intersection(due), &for_meaning)? {
             passes.push(planner.pass(
                 recipe,
                 [its, held.difference(&bundles.difference(stale))],
@@ -222,6 +229,7 @@ impl Planner<'_> {
             checks,
             steps,
             remaking,
+            beside: self.company.runs.keys().cloned().collect(),
         })))
     }
 

@@ -344,11 +344,11 @@ impl World {
                 };
                 self.send(Event::Loaded { read, records });
             }
-            Action::FetchListing { table, version } => {
+            Action::FetchListing { table, version, from } => {
                 let listing = (!self.listing_is_gone).then(|| Arc::new(self.listing()));
                 self.after(
                     WRITE_MS,
-                    Due::Scheduler(self.epoch, Event::Listing { table, version, listing }),
+                    Due::Scheduler(self.epoch, Event::Listing { table, version, from, listing }),
                 );
             }
             Action::ToWorker { link, message } => {

@@ -87,7 +87,7 @@ impl Cluster {
             serial: 0,
         };
         cluster.tell_scheduler(scheduler::Event::CatalogUp);
-        cluster.hear_worker([Worker::hello()]);
+        cluster.hear_worker([cluster.worker.hello()]);
         cluster
     }
 
@@ -103,7 +103,7 @@ impl Cluster {
         self.worker.forget_tasks();
         self.events.clear();
         self.tell_scheduler(scheduler::Event::CatalogUp);
-        self.hear_worker([Worker::hello()]);
+        self.hear_worker([self.worker.hello()]);
     }
 
     pub fn next_serial(&mut self) -> u64 {
@@ -165,6 +165,7 @@ impl Cluster {
     pub fn skip(&mut self, time: Duration) {
         self.now = Now { tick: self.now.tick + time, wall: self.now.wall + time };
         self.tell_catalog(catalog::Event::Wake);
+        self.hear_worker(self.worker.heartbeat());
         self.tell_scheduler(scheduler::Event::Tick);
     }
 
@@ -223,10 +224,10 @@ impl Cluster {
                 Action::Read { read, lookup } => {
                     self.tell_scheduler(Event::Loaded { read, records: self.look_up(&lookup) });
                 }
-                Action::FetchListing { table, version } => {
+                Action::FetchListing { table, version, from } => {
                     let listing = read::listing(&self.records, table, version, DATA_BUCKET);
                     let listing = listing.ok().map(Into::into);
-                    self.tell_scheduler(Event::Listing { table, version, listing });
+                    self.tell_scheduler(Event::Listing { table, version, from, listing });
                 }
                 Action::ToWorker { message, .. } => {
                     let answer = self.worker.receive(message);

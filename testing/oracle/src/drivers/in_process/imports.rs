@@ -18,7 +18,7 @@ use rebundle_sources::File;
 use rebundle_sources::kept_rows::{self, Change, Readers, Reorg};
 use rebundle_sources::names::reaches;
 use rebundle_sources::stores::Buckets;
-use rebundle_tables::{Destination, ImportOptions, Progress};
+use rebundle_tables::{Destination, ImportOptions, Place, Progress};
 use tokio::runtime::Runtime;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -121,8 +121,7 @@ impl Destination for Importer<'_> {
 
     async fn place(
         &self,
-        table: &TableName,
-        _: (bool, u64),
+        Place { table, .. }: Place<'_>,
         files: Vec<File>,
         _: &dyn Progress,
     ) -> anyhow::Result<Vec<SourceFile>> {
@@ -169,9 +168,14 @@ impl Destination for Importer<'_> {
         if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
             import = rebundle_sources::with_previous(import, previous)?;
         }
-        let (listing, recount) =
-            rebundle_sources::check_listing(&self.uploads, &import, previous.as_ref(), flags, None)
-                .await?;
+        let (listing, recount) = rebundle_sources::check_listing(
+            &self.uploads,
+            &import,
+            previous.as_ref(),
+            flags,
+            Vec::new(),
+        )
+        .await?;
         let import = Import { listing, ..import };
         let rehashed = previous.map(|it| block_hashes::with_other_files([&it, &import]));
         let retracted = retraction.as_ref().map(|it| it.blocks);

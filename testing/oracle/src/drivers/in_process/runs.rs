@@ -178,6 +178,15 @@ impl Cluster {
         work: Submitted,
         cancel_after: Option<usize>,
     ) -> Result<Outcome, Problem> {
+        self.detach(&run, work, cancel_after).map(|()| self.wait(&run))
+    }
+
+    pub fn detach(
+        &mut self,
+        run: &RunId,
+        work: Submitted,
+        cancel_after: Option<usize>,
+    ) -> Result<(), Problem> {
         let (user, on_arrival) = (parsed(USER), false);
         let answer = self.command(catalog::Command::Reserve {
             run: run.clone(),
@@ -193,10 +202,10 @@ impl Cluster {
         let accepted = self.call(Command::Submit(Box::new(submission)));
         if accepted.is_ok() && cancel_after.is_some() {
             self.pause();
-            let _it_may_have_ended = self.order(&run, Order::Cancel);
+            let _it_may_have_ended = self.order(run, Order::Cancel);
         }
         self.worker.tasks_left = None;
-        accepted.map(|_| self.wait(&run))
+        accepted.map(drop)
     }
 
     pub fn order(&mut self, run: &RunId, order: Order) -> Result<(), Problem> {

@@ -11,7 +11,7 @@ use rebundle_model::plan::{self, RunPlan};
 use rebundle_model::replay::{ReplayStep, StepInput};
 use rebundle_model::table::{SourceFile, TablePin, WholeInput};
 use rebundle_model::worker_link::{
-    Ending, Failure, Hello, Report, SpanResult, Task, ToScheduler, ToWorker,
+    Ending, Failure, Hello, Progress, Report, SpanResult, Task, ToScheduler, ToWorker,
 };
 use rebundle_model::{AttemptId, BundleId, RunId, WorkerId};
 use uuid::Uuid;
@@ -32,14 +32,30 @@ pub struct Worker {
     /// After so many more tasks it stands still.
     pub tasks_left: Option<usize>,
     pub is_paused: bool,
+    /// A run of which it does only so many more tasks. It then has slots enough for all others.
+    pub held: Option<(RunId, usize)>,
     plans: BTreeMap<RunId, Arc<RunPlan>>,
     attempts: VecDeque<(AttemptId, Task)>,
 }
 
 impl Worker {
-    pub fn hello() -> ToScheduler {
+    pub fn hello(&self) -> ToScheduler {
+        let slots = if self.held.is_some() { 16 } else { 1 };
         let (worker, (host, pid, holding, results)) = (WorkerId(Uuid::max()), Default::default());
-        ToScheduler::Hello(Hello { worker, host, pid, slots: 1, holding, results })
+        ToScheduler::Hello(Hello { worker, host, pid, slots, holding, results })
+    }
+
+    /// Without one it would get no more tasks while it holds some.
+    pub fn heartbeat(&self) -> Option<ToScheduler> {
+        self.held.as_ref()?;
+        let tasks = self.attempts.iter().map(|it| &it.1).unique_by(|it| it.id);
+        let progress = |it: &Task| Progress {
+            task: it.id,
+            position: it.span.start,
+            running_ms: 0,
+            store_wait_ms: 0,
+        };
+        Some(ToScheduler::Heartbeat(tasks.map(progress).collect()))
     }
 
     pub fn receive(&mut self, message: ToWorker) -> Option<ToScheduler> {
@@ -65,12 +81,19 @@ impl Worker {
 
     /// Does the next task, if it may.
     pub fn work(&mut self, bucket: &mut Bucket) -> Vec<ToScheduler> {
-        let Some((attempt, task)) =
-            self.attempts.pop_front_if(|_| self.tasks_left != Some(0) && !self.is_paused)
-        else {
+        let is_held = |it: &AttemptId| self.held.as_ref() == Some(&(it.job.run.clone(), 0));
+        let is_let = |it: &AttemptId| {
+            self.held.as_ref().is_some_and(|held| held.0 == it.job.run && held.1 > 0)
+        };
+        let may_work = self.tasks_left != Some(0) && !self.is_paused;
+        let next = self.attempts.iter().position(|it| is_let(&it.0) || may_work && !is_held(&it.0));
+        let Some((attempt, task)) = next.and_then(|it| self.attempts.remove(it)) else {
             return Vec::new();
         };
-        self.tasks_left = self.tasks_left.map(|left| left - 1);
+        match self.held.as_mut().filter(|it| it.0 == attempt.job.run) {
+            Some((_, left)) => *left -= 1,
+            None => self.tasks_left = self.tasks_left.map(|left| left - 1),
+        }
         let plan = &self.plans[&attempt.job.run];
         let files = task.inputs_of(plan).into_iter().map(|at| task.inputs[at].clone());
         let inputs = plan.sources.iter().cloned().zip(files).collect_vec();

@@ -1,0 +1,98 @@
+//! New blocks come while a rerun is at work. The oracle has the many orders of their commits.
+
+use rebundle_model::api::nodes::Role;
+use rebundle_model::api::refresh::{RefreshStatus, StaleRange, TableState};
+use rebundle_model::api::runs::RunState;
+use rebundle_testkit::{Cluster, GATE, Gate};
+use rustix::process::Signal;
+
+use super::{DAILY, append, stale};
+
+/// `a` doubles blocks 0:2500 of `numbers`, and `b` adds one. The run `fix`, which triples them, waits at the gate
+/// in one bundle.
+fn with_a_rerun(waits_in: u64) -> (Cluster, Gate) {
+    let cluster = Cluster::start("--workers 2 --slots 2");
+    append(&cluster, "numbers", 0, 2500);
+    cluster.write("a.sql", "select block_number, n * 2 as n from numbers");
+    cluster.write("b.sql", "select block_number, n + 1 as n from a");
+    cluster.ok("run a.sql --into a");
+    cluster.ok("run b.sql --into b");
+    let (block, body) =
+        (waits_in * 1000 + 400, "batch.set_column(1, 'n', pc.multiply(batch['n'], 3))");
+    cluster.write(
+        "fix.py",
+        format!(
+            "{GATE}import pyarrow.compute as pc\nBATCH_ROWS = 4096\n\ndef transform(batch):\n    \
+             if {block} in batch['n'].to_pylist(): gate()\n    return {body}\n"
+        ),
+    );
+    let _checks =
+        [1, 2].map(|n| Gate::under(&cluster.path(format!("cluster/scratch/scheduler-{n}"))).open());
+    cluster.ok("run fix.py --from numbers --into a --id fix --allow-shrink --detach");
+    cluster.until("fix", "it has done the others", |it| it.counts.committed == 2);
+    let gate = Gate::under(&cluster.path("cluster/scratch"));
+    (cluster, gate)
+}
+
+/// `times` gives the factor of each block.
+fn rows(end: i64, plus: i64, times: impl Fn(i64) -> i64) -> Vec<(i64, i64)> {
+    (0..end).map(|it| (it, it * times(it) + plus)).collect()
+}
+
+fn states(status: &RefreshStatus) -> Vec<TableState> {
+    status.progress.tables.iter().map(|it| it.state).collect()
+}
+
+#[test]
+fn new_blocks_get_the_standing_function_at_once_and_the_fix_before_its_run_exits() {
+    let (cluster, gate) = with_a_rerun(2);
+    for (id, start, end) in [("first", 2500, 2800), ("second", 2800, 3300)] {
+        append(&cluster, "numbers", start, end);
+        let status: RefreshStatus = cluster.json(&format!("{DAILY} --id {id}"));
+        assert_eq!(
+            (status.state, states(&status)),
+            (RunState::Running, vec![TableState::Extended; 2])
+        );
+        assert_eq!(cluster.numbers("a"), rows(end as i64, 0, |it| if it < 2000 { 3 } else { 2 }));
+        assert_eq!(cluster.numbers("b"), rows(end as i64, 1, |_| 2));
+    }
+    assert!(cluster.ok("stale b").stdout.contains("it waits for run `fix`"));
+    cluster.signal(cluster.active(Role::Scheduler), Signal::KILL);
+    let _open = gate.open();
+    cluster.ok("wait fix");
+    assert_eq!(cluster.numbers("a"), rows(3300, 0, |_| 3));
+    let second: RefreshStatus = cluster.json("wait second");
+    assert_eq!((second.state, states(&second)), (RunState::Done, vec![TableState::Fresh; 2]));
+    assert_eq!(second.continued_by, Some("first".parse().unwrap()));
+    assert_eq!((cluster.numbers("b"), stale(&cluster, "b")), (rows(3300, 1, |_| 3), vec![]));
+}
+
+#[test]
+fn a_last_bundle_keeps_the_fix_that_it_has_and_a_total_says_what_it_waits_for() {
+    let (cluster, gate) = with_a_rerun(0);
+    cluster.write(
+        "total.sql",
+        "select max(block_number) as block_number, count(*) as n from b group by n < 0",
+    );
+    cluster.ok("run total.sql --into total");
+    append(&cluster, "numbers", 2500, 3300);
+    cluster.ok("refresh b");
+    assert_eq!(
+        cluster.numbers("a"),
+        rows(3300, 0, |it| if (1000..3000).contains(&it) { 3 } else { 2 })
+    );
+    assert_eq!(
+        cluster.numbers("b"),
+        rows(3300, 1, |it| if (2000..3000).contains(&it) { 3 } else { 2 })
+    );
+    let causes: Vec<StaleRange> = cluster.json("stale total");
+    let cause = "it waits for run `fix`, since rows can move between its bundles";
+    assert!(causes.iter().any(|it| it.cause == cause), "{causes:?}");
+    let refresh = cluster.spawn("refresh total");
+    let _open = gate.open();
+    refresh.finish().exits(0);
+    assert_eq!(
+        (cluster.numbers("b"), cluster.numbers("total")),
+        (rows(3300, 1, |_| 3), vec![(3299, 3300)])
+    );
+}
