@@ -72,3 +72,6 @@ Between that block and the first orphan, nothing shows where the fork is. Refusi
 that moves the only transaction to the next block is the usual kind, and a daily `--from-block` of the last 64 blocks would stop at each. The user's
 `N` covers those blocks. The price of the rule is one `--replace` to remove an orphan that left no trace in any hash.
 Test: `a_block_before_the_fork_keeps_its_rows_whatever_a_name_says`.
+
+The oracle then found sound work refused: a `--from-block` that was too late, and a deeper one that only empties blocks. The later blocks keep their hashes, since they are
+of the new fork already. So no proof crosses the block at which an earlier `--from-block` began. Test: `a_deeper_reorg_that_only_empties_blocks_is_no_repeat`.

@@ -3,6 +3,7 @@
 //! A block's hash covers all before it, even those that have no rows left to show theirs. So a chain is
 //! unforked up to the last block that keeps its hash before its first orphan, whatever the files' names say.
 //! A source that agrees again after an orphan has mixed forks, and may have other orphans there.
+//! It may also have mixed them at a *seam*, where an earlier `--from-block` began, so no proof crosses one.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,7 @@ use super::block_hashes::BUNDLES_PER_CHANGE;
 use crate::state::censuses::Stamps;
 use crate::state::keys;
 use crate::state::records::Table;
+use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::state::thresholds::lowered;
 use crate::{Records, Result};
@@ -41,7 +43,8 @@ pub fn blocks(
             chains.add(bundle, &was, [&now, parents].map(|it| it.get(&bundle)));
         }
     }
-    Ok(chains.unforked())
+    let retractions = Retractions::load(records, source.id)?;
+    Ok(chains.unforked(&retractions.declared().map(|it| it.blocks.start).collect_vec()))
 }
 
 /// One chain's hashes say nothing of another's blocks.
@@ -80,20 +83,27 @@ impl Chains {
 
     /// Rows are compared by block, not by chain. So a block that chains share counts if none of them may have
     /// forked there, or if one that has not has lost it.
-    fn unforked(self) -> BlockSet {
+    fn unforked(self, seams: &[u64]) -> BlockSet {
         let (mut proved, mut open, mut lost) = <(BlockSet, BlockSet, BlockSet)>::default();
-        let mut ends = Vec::new();
+        let mut covered = Vec::new();
         for Fates { kept, orphaned, absent } in self.0.into_values() {
             let fork = orphaned.first().map_or(u64::MAX, |it| it.start);
             let end = kept.iter().map(|it| it.end).take_while(|it| *it <= fork).last().unwrap_or(0);
+            let before_seams = seams.iter().map(|&end| {
+                let last = kept[..kept.partition_point(|it| it.start < end)].last();
+                BlockRange { start: last.map_or(0, |it| it.end), end }
+            });
+            let own =
+                before(end).difference(&before_seams.filter(|it| it.start < it.end).collect());
             let [kept, orphaned, absent] = [kept, orphaned, absent].map(BlockSet::from);
-            let unforked = kept.union(&before(end));
+            let unforked = kept.union(&own);
             lost = lost.union(&absent.intersection(&unforked));
             open = open.union(&orphaned).union(&absent.difference(&unforked));
             proved = proved.union(&kept);
-            ends.push(end);
+            covered.push(own);
         }
-        proved.difference(&open).union(&lost).union(&before(ends.into_iter().min().unwrap_or(0)))
+        let covered = covered.into_iter().reduce(|all, own| all.intersection(&own));
+        proved.difference(&open).union(&lost).union(&covered.unwrap_or_default())
     }
 }
 
@@ -112,7 +122,7 @@ fn push(ranges: &mut Vec<BlockRange>, block: u64) {
 mod tests {
     use super::*;
 
-    /// A letter is a block's hash, and a dot a block without one. Each chain has a word.
+    /// A letter is a block's hash, and a dot a block without one. Each chain has a word, and a bar is a seam.
     fn chains(text: &str) -> BundleChains {
         let chain = |(at, word): (usize, &str)| {
             let hash =
@@ -135,14 +145,18 @@ mod tests {
             ("abcde vwxyz", "aB..E vwxyz", "", "+----"),
             ("abcde vwxyz", "aBCDE vw.yz", "", "+-+--"),
             ("ab... ..xyz", ".B... ...yz", "", "--+++"),
+            ("abc|DE", "a..DE", "", "+--++"),
+            ("abc|DE", ".b..E", "", "++-++"),
+            ("abc|de", "a.cde", "", "+++++"),
         ] {
+            let (seams, was) = (was.find('|').map(|it| it as u64), &was.replace('|', ""));
             let mut all = Chains::default();
             all.add(
                 BundleId::of_block(0),
                 &chains(was),
                 [Some(&chains(now)), Some(&chains(parents))],
             );
-            let unforked = all.unforked();
+            let unforked = all.unforked(seams.as_slice());
             let found =
                 String::from_iter((0..5).map(|it| if unforked.contains(it) { '+' } else { '-' }));
             assert_eq!(found, expected, "{was} to {now}");

@@ -166,7 +166,7 @@ impl Retractions {
         Ok(())
     }
 
-    fn declared(&self) -> impl Iterator<Item = &Retraction> {
+    pub(crate) fn declared(&self) -> impl Iterator<Item = &Retraction> {
         let standing = self.0.iter().filter(|it| it.version.is_some() && it.undoes.is_none());
         standing.map(|it| &it.retraction).filter(|it| it.is_declared())
     }

@@ -362,7 +362,7 @@ fn known_issue_a_second_reorg_at_one_block_without_files_is_refused_as_a_repeat(
     assert_eq!(cluster.numbers("logs"), [rows(0..3100, 1, 0), rows(3100..3300, 1, 1)].concat());
 }
 
-/// With hashes it is no reorg either, since the later blocks keep theirs.
+/// The later blocks keep their hashes, but an earlier `--from-block` has brought them.
 #[test]
 fn a_deeper_reorg_that_only_empties_blocks_is_no_repeat() {
     for has_hashes in [false, true] {
@@ -373,13 +373,7 @@ fn a_deeper_reorg_that_only_empties_blocks_is_no_repeat() {
         };
         import("fork", 3100, &rows(3100..3200, 1, 1)).exits(0);
         import("next", 3110, &rows(3110..3200, 1, 2)).exits(0);
-        let deeper = import("deeper", 3100, &rows(3110..3200, 1, 2));
-        if has_hashes {
-            deeper.exits(2).says("3100:3110").says("no reorg");
-            cluster.ok("import logs deeper --from-block 3100 --replace");
-        } else {
-            deeper.exits(0);
-        }
+        import("deeper", 3100, &rows(3110..3200, 1, 2)).exits(0);
         assert_eq!(cluster.numbers("logs"), [rows(0..3100, 1, 0), rows(3110..3200, 1, 2)].concat());
     }
 }
