@@ -51,6 +51,8 @@ pub(crate) struct Working {
     pub last_failure: Option<Failure>,
     /// It may not share a task with other runs.
     pub alone: bool,
+    /// It has had to leave a crowded task, and goes into none with more jobs than this. Not stored.
+    pub most_sharers: Option<usize>,
     /// It is kept from being leased for a moment, until the jobs that it shared with are free too.
     pub regrouping: bool,
     /// It is a new generation, and is kept from being leased until its record is durable.

@@ -54,6 +54,10 @@ impl Scheduler {
         if 2 * runs.iter().copied().filter(is_urgent).count() < runs.len() {
             runs.retain(is_urgent);
         }
+        let most = |run: &&Run| run.jobs.get(&bundle)?.working()?.most_sharers;
+        if let Some(mut places) = runs.iter().filter_map(most).min() {
+            runs.retain(|run| run.seat == lead.seat || (places > 1).then(|| places -= 1).is_some());
+        }
         let extent = inputs(lead).extent(bundle, by_blocks);
         let free = |run: &Run| match run.jobs.get(&bundle).and_then(Job::working) {
             Some(job) => job.free(extent),
@@ -110,12 +114,16 @@ fn linked<'a>(
     may_join: impl Fn(&Run) -> bool,
 ) -> Vec<&'a Run> {
     let mut rest = riders.iter().copied().filter(|run| may_join(run)).collect_vec();
-    let mut crew = vec![lead];
-    let overlaps =
-        |crew: &[&Run], run: &Run| crew.iter().any(|it| inputs(it).overlaps(inputs(run)));
-    while let Some(at) = rest.iter().position(|run| overlaps(&crew, run)) {
+    // A run that brings no new table agrees with whoever agrees with the earlier ones.
+    let (mut crew, mut bringers) = (vec![lead], vec![inputs(lead)]);
+    while let Some(at) =
+        rest.iter().position(|run| bringers.iter().any(|it| it.overlaps(inputs(run))))
+    {
         let run = rest.remove(at);
-        if crew.iter().all(|other| inputs(other).agree_on(inputs(run), bundle)) {
+        if bringers.iter().all(|it| it.agree_on(inputs(run), bundle)) {
+            let is_known = |table| bringers.iter().any(|it| it.reads(table));
+            let brings_one = inputs(run).by_table(bundle).any(|(table, _)| !is_known(table));
+            bringers.extend(brings_one.then(|| inputs(run)));
             crew.push(run);
         }
     }

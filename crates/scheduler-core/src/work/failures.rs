@@ -19,6 +19,9 @@ use crate::{Rare, Scheduler};
 
 const FAILURES_BEFORE_PROBING: u32 = 8;
 const PROBES: usize = 16;
+/// The jobs that leave a task of more than this are tried again in so many smaller ones.
+const CROWD: usize = 16;
+const CROWD_PARTS: usize = 4;
 const MAX_CAUSE_BYTES: usize = 1 << 10;
 const MAX_DETAIL_BYTES: usize = 16 << 10;
 /// Bundles that fail after this many keep their cause but not their traceback.
@@ -34,7 +37,7 @@ impl Scheduler {
         };
         let Some(place) = task.jobs.iter().position(|other| other == job) else { return };
         task.jobs.remove(place);
-        let (shared, was_last) = (task.shared, task.jobs.is_empty());
+        let (shared, sharers, was_last) = (task.shared, task.sharers, task.jobs.is_empty());
         match ending {
             Ending::Finished | Ending::Released | Ending::Unfit(_) | Ending::LostPartial(_) => {
                 task.has_survivor = true
@@ -70,6 +73,13 @@ impl Scheduler {
             Ending::Failed(failure) if !shared => {
                 self.avoid(worker, job);
                 self.on_failed(job, failure);
+            }
+            // Alone, they would read the bundle once each.
+            Ending::Unshared if sharers > CROWD => {
+                if let Some(job) = self.runs.get_mut(&job.run).and_then(|run| run.needs(job)) {
+                    job.most_sharers = Some(sharers.div_ceil(CROWD_PARTS));
+                }
+                self.wait_for_sharers(job);
             }
             // A slot that dies takes every attempt in it along, so this one may be innocent.
             Ending::Unshared | Ending::Failed(_) => {

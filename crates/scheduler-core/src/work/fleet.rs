@@ -87,6 +87,8 @@ pub(super) struct Task {
     /// The attempts that have not ended, revoked ones included.
     pub jobs: Vec<JobId>,
     pub shared: bool,
+    /// How many it began with.
+    pub sharers: usize,
     /// The runs that it has sent off alone, and whether any other came to a better end.
     pub unshared: Vec<RunId>,
     pub has_survivor: bool,
@@ -139,6 +141,7 @@ impl Task {
             span,
             by_blocks,
             shared: jobs.len() > 1,
+            sharers: jobs.len(),
             jobs,
             unshared: Vec::new(),
             has_survivor: false,

@@ -7,11 +7,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use rebundle_model::BundleId;
 
 /// One bit for each seat in the group.
-type Seats = u16;
+type Seats = u128;
 pub(super) const MAX_SEATS: usize = Seats::BITS as usize;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,16 +52,16 @@ fn rounded(cost: u64) -> u64 {
 }
 
 fn seats_in(seats: Seats) -> impl Iterator<Item = usize> {
-    (0..MAX_SEATS)
-        .take_while(move |seat| seats >> seat != 0)
-        .filter(move |seat| seats >> seat & 1 == 1)
+    let rests = successors(Some(seats), |rest| Some(rest & rest.wrapping_sub(1)));
+    rests.take_while(|rest| *rest != 0).map(|rest| rest.trailing_zeros() as usize)
 }
 
 #[derive(Default)]
 pub(super) struct Scan {
     bundles: BTreeMap<BundleId, Needs>,
     by_readers: BTreeMap<Seats, BTreeSet<(Reverse<u64>, BundleId)>>,
-    needed: [u64; MAX_SEATS],
+    /// For each seat that has been taken.
+    needed: Vec<u64>,
 }
 
 impl Scan {
@@ -76,6 +77,7 @@ impl Scan {
             alone: with(before.alone, need == Need::Alone),
             ..before
         };
+        self.needed.resize(self.needed.len().max(seat + 1), 0);
         self.needed[seat] += u64::from(after.includes(seat));
         self.needed[seat] -= u64::from(before.includes(seat));
         self.refile(bundle, before, after);
@@ -116,7 +118,7 @@ impl Scan {
 
     /// How many bundles this seat needs a lease on.
     pub fn needed_by(&self, seat: usize) -> u64 {
-        self.needed[seat]
+        self.needed.get(seat).copied().unwrap_or(0)
     }
 
     /// `first` and those after it that the same seats would read, while they are not light and cost

@@ -43,7 +43,8 @@ pub(crate) struct Scans(BTreeMap<u64, Group>);
 struct Group {
     /// Of each of its runs. There are none if no other run may join.
     terms: BTreeMap<RunId, Terms>,
-    runs: [Option<RunId>; MAX_SEATS],
+    /// By their seats.
+    runs: Vec<Option<RunId>>,
     scan: Scan,
     joins: Joins,
     filings: BTreeMap<RunId, Filing>,
@@ -95,8 +96,12 @@ impl Group {
         self.runs.iter().flatten()
     }
 
+    fn has_room(&self) -> bool {
+        self.runs.len() < MAX_SEATS || self.runs.contains(&None)
+    }
+
     fn takes(&self, terms: &Terms) -> bool {
-        self.runs.contains(&None)
+        self.has_room()
             && self.terms.values().any(|its| its.suit(terms))
             && self.terms.values().all(|its| its.allow(terms))
     }
@@ -118,7 +123,7 @@ impl Scans {
     /// None unless another run could join it.
     pub(super) fn joins(&self, run: &Run) -> Option<Joins> {
         let group = &self.0[&run.seat?.group];
-        (!group.terms.is_empty() && group.runs.contains(&None)).then_some(group.joins)
+        (!group.terms.is_empty() && group.has_room()).then_some(group.joins)
     }
 
     pub(super) fn raise_cost(&mut self, seat: Seat, bundle: BundleId, cost: u64) {
@@ -149,7 +154,9 @@ impl Scans {
         let group = self.0.entry(id).and_modify(|group| group.joins.latest = Some(now));
         let group = group.or_insert_with(|| Group { joins, ..Group::default() });
         group.terms.extend(terms.map(|terms| (run.clone(), terms)));
-        let index = group.runs.iter().position(Option::is_none).expect("it has a free seat");
+        let index = group.runs.iter().position(Option::is_none).unwrap_or(group.runs.len());
+        assert!(index < MAX_SEATS, "{run} joins a full group");
+        group.runs.resize(group.runs.len().max(index + 1), None);
         group.runs[index] = Some(run.clone());
         Seat { group: id, index }
     }

@@ -214,8 +214,12 @@ impl Inputs {
         self.versions.iter().map(|(table, _)| *table).zip(&self.sources)
     }
 
+    pub fn reads(&self, table: TableId) -> bool {
+        self.tables().any(|(own, _)| own == table)
+    }
+
     pub fn overlaps(&self, other: &Self) -> bool {
-        self.tables().any(|(ours, _)| other.tables().any(|(theirs, _)| ours == theirs))
+        self.tables().any(|(table, _)| other.reads(table))
     }
 
     /// Whether both read the very same files for this bundle of each table that they have in common,

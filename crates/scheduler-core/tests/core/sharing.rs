@@ -50,16 +50,16 @@ fn submits_that_do_not_overlap_wait_for_nothing_and_start_with_the_costliest_bun
 }
 
 #[test]
-fn only_functions_that_can_be_cut_share_and_at_most_sixteen_in_a_task() {
+fn only_functions_that_can_be_cut_share_and_at_most_128_in_a_task() {
     let mut world =
-        World::new(Config { max_active: 30, ..Config::default() }, 0, 0, vec![1000; 10]);
-    (0..20).for_each(|run| _ = world.submit(Ask::new(&format!("r{run}"))));
+        World::new(Config { max_active: 140, ..Config::default() }, 0, 0, vec![1000; 10]);
+    (0..132).for_each(|run| _ = world.submit(Ask::new(&format!("r{run}"))));
     ["x", "y"].into_iter().for_each(|run| _ = world.submit(Ask::new(run).split(Splitting::Blocks)));
     ["m", "n"].into_iter().for_each(|run| _ = world.submit(Ask::new(run).split(Splitting::Never)));
     world.add_worker(2);
     world.pass(5000);
     let with = |jobs| world.leases.iter().filter(|(_, task)| task.jobs.len() == jobs).count();
-    assert_eq!([with(16), with(6), with(1), world.leases.len()], [10, 10, 20, 40]);
+    assert_eq!([with(128), with(6), with(1), world.leases.len()], [10, 10, 20, 40]);
     assert!(world.leases.iter().all(|(_, task)| task.by_blocks == (task.jobs.len() == 6)));
 }
 
@@ -187,6 +187,19 @@ fn bystanders_of_a_run_that_kills_every_slot_go_on_sharing() {
     assert_eq!(world.wait("odd").state, RunState::Failed);
     let together = world.leases.iter().filter(|(_, task)| task.jobs.len() == 2).count();
     assert!(together >= 75, "{together}");
+}
+
+#[test]
+fn a_crowd_whose_slot_dies_is_tried_again_in_quarters() {
+    let mut world = World::new(Config { max_active: 40, ..Config::default() }, 0, 0, vec![1000]);
+    (0..40).for_each(|run| _ = world.submit(Ask::new(&format!("r{run}"))));
+    let ended = std::cell::Cell::new(0);
+    world.functions.fate =
+        Box::new(move |_, _| (ended.replace(ended.get() + 1) < 40).then_some(Ending::Unshared));
+    world.add_worker(1);
+    (0..40).for_each(|run| _ = world.finish(&format!("r{run}")));
+    let sharers: Vec<_> = world.leases.iter().map(|(_, task)| task.jobs.len()).collect();
+    assert_eq!(sharers, [40, 10, 10, 10, 10]);
 }
 
 #[test]
