@@ -3,7 +3,7 @@
 //! The result stays a double, since another type would change stored columns and `floor(x) / 2`.
 //! `power` may round, but `power(10, n)` is the double that `1en` is, which comparisons take for 10^n.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, make_array};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Float64Type};
@@ -95,6 +95,14 @@ fn item(ty: DataType) -> DataType {
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct PowersOfTen;
 
+/// Enough for any token's decimals.
+static TENS: LazyLock<Vec<f64>> =
+    LazyLock::new(|| (0..100).map_while(|it| parsed_ten(it.into())).collect());
+
+fn parsed_ten(exponent: f64) -> Option<f64> {
+    format!("1e{exponent}").parse().ok()
+}
+
 impl Around for PowersOfTen {
     fn invoke(&self, function: &ScalarUDF, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let rows = call.number_rows;
@@ -104,7 +112,8 @@ impl Around for PowersOfTen {
             columns.each_ref().map(|it| it.as_primitive::<Float64Type>());
         let powers = izip!(bases, exponents, powers).map(|(base, exponent, power)| {
             let ten = exponent.filter(|it| base == Some(10.0) && it.fract() == 0.0);
-            ten.and_then(|exponent| format!("1e{exponent}").parse().ok()).or(power)
+            let listed = ten.filter(|it| *it >= 0.0).and_then(|it| TENS.get(it as usize).copied());
+            listed.or_else(|| parsed_ten(ten?)).or(power)
         });
         Ok(ColumnarValue::Array(Arc::new(powers.collect::<Float64Array>())))
     }
