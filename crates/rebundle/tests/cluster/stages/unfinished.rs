@@ -190,10 +190,14 @@ fn a_reorg_moves_no_rows_beyond_a_lagging_source() {
         &RecordBatch::try_from_iter(row).unwrap(),
     );
     cluster.ok("import numbers fork --from-block 2990");
+    cluster.run("refresh t").exits(1).says("different forks");
+    cluster.ok("import late late --blocks 0:3000");
     cluster.run("refresh t").exits(1).says("moved to blocks 3000:4000");
     assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n)[5..]);
 
-    cluster.ok("import late fork --from-block 2990");
+    for name in ["late", "numbers"] {
+        cluster.ok(&format!("import {name} fork --from-block 2990"));
+    }
     cluster.ok("refresh t");
     assert_eq!(cluster.numbers("t"), [&numbers(0..3, |n| n)[5..29], &[(3005, 54)]].concat());
 }
