@@ -9,6 +9,7 @@ import sys
 import tempfile
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -21,6 +22,7 @@ STANDARD_FAULTS = (
     "--drop-reply 0.02 --delay-reply 0.02 --duplicate-reply 0.02 --requests-per-minute 350"
 )
 START_SECONDS = 120
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 @dataclass
@@ -47,10 +49,24 @@ class Cluster:
 
     def store_counter(self, name: str) -> int:
         endpoint = json.loads(self.connection.read_text())["store"]["endpoint"].rstrip("/")
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        metrics = direct.open(f"{endpoint}/_/metrics").read().decode()
+        metrics = DIRECT.open(f"{endpoint}/_/metrics").read().decode()
         (count,) = re.findall(rf"^rebundle_store_{name}_total (\d+)", metrics, re.MULTILINE)
         return int(count)
+
+    def rare_paths(self) -> Counter[str]:
+        """How often the scheduler has met each, such as a split or a job that left its scan."""
+        nodes = json.loads(self.command("nodes", "--json"))
+        url = next(it["url"] for it in nodes if it["role"] == "scheduler" and it["active"])
+        token = {"Authorization": f"Bearer {json.loads(self.connection.read_text())['token']}"}
+        metrics = DIRECT.open(urllib.request.Request(f"{url}/metrics", headers=token))
+        found = re.findall(r'rare_paths_total\{path="(\w+)"\} (\d+)', metrics.read().decode())
+        return Counter({path: int(count) for path, count in found})
+
+    def wait_for_upkeep(self) -> None:
+        """Until the workers have read nothing for some seconds, as once imports have their filters."""
+        read = None
+        while read != (read := self.bytes_read()):
+            time.sleep(3)
 
     def run_all(self, jobs: list[Job], tables: list[str], submit_over_s: float = 0) -> None:
         def run(index: int) -> None:

@@ -65,7 +65,11 @@ def start(
     pids, began = nodes.pids("worker", "scheduler", "catalog"), time.monotonic()
     nodes.at_once(imports)
     print(f"import: {time.monotonic() - began:.2f} s, {cpu_seconds(pids):.1f} CPU s")
+    cpu = cpu_seconds(pids)
+    nodes.wait_for_upkeep()
+    print(f"filters: {cpu_seconds(pids) - cpu:.1f} CPU s")
     nodes.command("faults", *cluster.STANDARD_FAULTS.split())
+    stack.callback(lambda: print("rare paths:", dict(nodes.rare_paths())))
     return functools.partial(nodes.time, rerun=not args.first_runs, exports=not args.unchecked)
 
 

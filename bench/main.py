@@ -244,6 +244,7 @@ class Bench:
         """Imports `sources`, turns the faults on and starts the peers."""
         for nodes in self.clusters.values():
             nodes.at_once([["import", name, folder] for name, folder in sources.items()])
+            nodes.wait_for_upkeep()
             nodes.command("faults", *cluster.STANDARD_FAULTS.split(), "--seed", str(self.args.seed))
         with contextlib.ExitStack() as stack:
             start = functools.partial(start_peer, sources=sources, cores=self.cores, rows=rows)

@@ -99,3 +99,23 @@ than a task for one, and the small run would pay that to save the others almost 
 reason, runs of lower priority join a task only while they are at most half of it.
 
 Row-wise and block-local runs now [share one task](steps.md), whatever their lists of sources. Python without a `SOURCE` reads alone.
+
+## A hundred on one read
+
+Seats were the bits of a `u16`, and each writer was promised 4 MiB, so a default slot took 20. The 74 models of `bench/run day` that join no prices read
+their columns 4.6 and 5.2 times. Now a scan has 128 seats.
+
+| Option for the writers | Finding |
+|---|---|
+| An equal part each, down to 0.5 MiB | Tried on 88 narrow models, whose output grew 5%. Broad ones would get row groups of a few thousand rows |
+| **4 MiB each at least, and a limit on their sum** | Chosen. Whoever holds the most ends its row group, or else its file. Output is 7.5% larger than the pool's, and was 4.5% |
+
+Two rules had to change with the size of the crowd. A function was too slow at four times the scan plus the others' mean, which most narrow models bring to nothing. It is
+now compared with the sixteen busiest. And a dead slot sent every job off alone, to read the bundle a hundred times. Those of a crowd now go on in quarters.
+
+On six cores of a loaded machine, with 24 bundles, the slots' compute threads took 55.6 CPU seconds before and 34.9 after, with
+[idle steps skipped](skipping-bundles.md). All reads fell from 6.5 and 7.3 GB to 3.3, 4.8 and 6.0, against 1.4 GB of columns. So short a run is half over
+before its last submit is accepted, and each submit reads a sample, so this does not show what a long one reads.
+
+A wrong guess was that each row would have to be routed once, by a table of events and contracts. Tests are already run on a dictionary's entries, eight
+to a pass, and `Piece::test` is 0.6% of the profile with all those models. It was not built.

@@ -14,6 +14,7 @@ mod driver;
 mod ends;
 mod erasure;
 mod file_checks;
+mod filters;
 mod hash_keys;
 mod import;
 mod inspector;
@@ -117,6 +118,9 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     };
     begin_era(&shared).await.map_err(|error| state.explain(error))?;
     tokio::spawn(upgrade::finish(shared.clone()));
+    if node.settings().catalog.filters {
+        tokio::spawn(filters::keep_current(shared.clone()));
+    }
     let collector = Arc::new(Collector::new(shared.clone(), node.settings())?);
     node.activate(
         (api::routes(shared.clone(), collector.clone()))

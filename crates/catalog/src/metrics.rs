@@ -18,6 +18,7 @@ pub struct Metrics {
     pub requests: Counter,
     pub busy_seconds: Counter<f64, AtomicU64>,
     pub inspections: Gauge,
+    pub filtered_files: Gauge,
     runs: Labelled,
     jobs: Labelled,
     rare_paths: Labelled,
@@ -32,6 +33,7 @@ impl Metrics {
             requests,
             busy_seconds,
             inspections,
+            filtered_files,
             runs,
             jobs,
             rare_paths,
@@ -46,6 +48,11 @@ impl Metrics {
                 "inspections",
                 "Questions that workers have yet to answer",
                 inspections,
+            );
+            registry.register(
+                "filtered_files",
+                "Imported files that have a filter",
+                filtered_files,
             );
             registry.register("runs", "Runs opened, refused, finished and closed", runs);
             registry.register("jobs", "Outcomes recorded, and commits rejected", jobs);

@@ -5,6 +5,7 @@
 //! is exact, or it fails and names the value.
 
 mod error;
+mod filter;
 mod io;
 mod page_header;
 mod partial;
@@ -15,6 +16,7 @@ mod weight;
 mod write;
 
 pub use error::Error;
+pub use filter::{FileFilter, FilterBuilder, Filters, OneOf, Part};
 pub use io::{Io, Limits};
 pub use partial::{PartialWriter, read_partials};
 pub use read::{

@@ -8,6 +8,8 @@ const OVERHEAD: usize = 96 * MIB;
 /// A writer gains nothing from more than this, and writes poor files with less than that.
 const MAX_WRITER: usize = 32 * MIB;
 const MIN_WRITER: usize = 4 * MIB;
+/// What a sharer takes beside its writer: its plan, and its part of each step.
+const SHARER: usize = MIB / 2;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
@@ -59,16 +61,17 @@ impl Budget {
     }
 
     /// The writers of one task together. Row-wise functions leave them the operators' share.
-    fn writers(self, row_wise: bool) -> usize {
+    pub fn writers(self, row_wise: bool) -> usize {
         if row_wise { self.usable / 2 } else { self.usable / 5 }
     }
 
+    /// The most that one may hold. Among many, few write much, so these may add up to more than there is.
     pub fn writer(self, row_wise: bool, consumers: usize) -> usize {
-        (self.writers(row_wise) / consumers.max(1)).min(MAX_WRITER)
+        (self.writers(row_wise) / consumers.max(1)).clamp(MIN_WRITER, MAX_WRITER)
     }
 
     /// How many functions can share a scan.
     pub fn consumers(self, row_wise: bool) -> usize {
-        (self.writers(row_wise) / MIN_WRITER).max(1)
+        (self.writers(row_wise) / SHARER).max(1)
     }
 }

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, future};
 
 use crate::batches::slices;
 use crate::query::Query;
-use crate::sql::{Pushdown, Witness};
+use crate::sql::{Listed, Pushdown, Witness};
 use crate::{Fault, StepCache};
 
 /// Nothing is computed until it is polled, so a reader that waits suspends the whole chain.
@@ -28,6 +28,16 @@ pub trait Function: Send + Sync {
 
     /// Dropping the stream abandons the call.
     fn call(self: Arc<Self>, call: Call) -> Batches;
+
+    /// False only if a call gives no rows, given which inputs may have any.
+    fn may_give_rows(&self, _has_rows: &dyn Fn(usize) -> bool) -> bool {
+        true
+    }
+
+    /// Set if it joins a source's contracts to a list.
+    fn listed(&self) -> Option<&Listed> {
+        None
+    }
 
     /// Set if its routes are a query's. It is then called on that query's rows of a whole bundle.
     fn query(&self) -> Option<&Query> {

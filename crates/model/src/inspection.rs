@@ -75,6 +75,8 @@ pub enum Inspection {
     ReadChains(ReadChains),
     #[from]
     CheckDecimals(CheckDecimals),
+    #[from]
+    WriteFilters(WriteFilters),
     Hashes(Box<HashInspection>),
 }
 
@@ -137,6 +139,18 @@ pub struct FindChecksums {
 impl Question for FindChecksums {
     /// Those that could be read, with their checksums.
     type Facts = Vec<SourceFile>;
+}
+
+/// Stores the [filter](crate::layout::filter) of each of these files of an import.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteFilters {
+    pub table: crate::table::TablePin,
+    pub files: Vec<SourceFile>,
+}
+
+impl Question for WriteFilters {
+    /// The keys of the files that cannot be read.
+    type Facts = Vec<String>;
 }
 
 /// One of several things that a question asks about, whose fact comes under its key.

@@ -98,6 +98,16 @@ pub fn memo(table_id: TableId, bundle: BundleId, start: u64) -> String {
     format!("{}/{:x}/memos/{}.{start}", table(table_id), bundle.0 % SHARDS, bundle.first_block())
 }
 
+/// Together they hold the filters of an import's files.
+pub fn filter_folders(table_id: TableId) -> impl Iterator<Item = String> {
+    (0..SHARDS).map(move |shard| format!("{}/{shard:x}/filters/", table(table_id)))
+}
+
+/// Which events, contracts and selectors an imported file may hold.
+pub fn filter(table_id: TableId, name: u128) -> String {
+    format!("{}/{:x}/filters/{name:032x}", table(table_id), name as u64 % SHARDS)
+}
+
 /// The segments that index its hashes.
 pub fn hash_index(table_id: TableId) -> String {
     format!("{}/hashes", table(table_id))

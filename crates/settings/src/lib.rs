@@ -179,6 +179,8 @@ pub struct Catalog {
     pub retention: Duration,
     #[serde(with = "humantime_serde")]
     pub gc_interval: Duration,
+    /// Has workers record which events, contracts and selectors each imported file holds.
+    pub filters: bool,
     /// Obeys `rebundle faults`.
     pub testing: bool,
     pub glue: Option<GlueCatalog>,
@@ -190,6 +192,7 @@ impl Default for Catalog {
         Self {
             retention: Duration::from_hours(7 * 24),
             gc_interval: Duration::from_mins(10),
+            filters: true,
             testing: false,
             glue: None,
             rest: None,

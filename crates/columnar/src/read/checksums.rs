@@ -5,12 +5,12 @@
 
 use std::iter::zip;
 use std::ops::Range;
-use std::sync::Arc;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::footer::{Footer, chunk_range};
 use super::object::Object;
+use super::page_starts::Cut;
 use crate::{Error, Input};
 
 /// Part of the stored format. A smaller one would lengthen every listing, and a larger one would
@@ -24,9 +24,7 @@ const MAX_REQUESTS: u64 = 8;
 
 /// For [`rebundle_model::table::Origin::chunk_crcs`]. It reads the whole file.
 pub async fn chunk_crcs(Input { store, file }: &Input, footer: &Footer) -> Result<Vec<u32>, Error> {
-    let (store, key, etag) = (store.clone(), file.key.clone(), file.etag.clone());
-    let object =
-        Object { store, key, bytes: file.bytes, etag, counts: Arc::default(), scanned: None };
+    let object = Object::of(store, file);
     let ranges = Vec::from_iter(chunk_ranges(footer));
     let each = ranges.iter().enumerate();
     let each =
@@ -78,6 +76,7 @@ pub(super) struct Chunk {
     pub crc: Option<u32>,
     /// Releases before 0.6.0 recorded none for a chunk of several windows.
     pub window_crcs: Vec<u32>,
+    pub cut: Option<Box<Cut<Chunk>>>,
 }
 
 impl Checksums {
@@ -95,7 +94,7 @@ impl Checksums {
         let windows = self.window_starts[at]..self.window_starts[at + 1];
         let windows = self.crcs.get(if windows.is_empty() { at..at + 1 } else { windows });
         let (range, crc) = (chunk_range(metadata.column(leaf)), self.crcs.get(at).copied());
-        Chunk { range, crc, window_crcs: windows.unwrap_or_default().to_vec() }
+        Chunk { range, crc, window_crcs: windows.unwrap_or_default().to_vec(), cut: None }
     }
 }
 

@@ -11,6 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::checksums::{WINDOW_BYTES, check_windows};
 use super::object::Object;
+use super::page_starts::Cut;
 use crate::io::Use;
 use crate::{Error, Io};
 
@@ -38,6 +39,7 @@ pub(super) fn fetch(io: &Io, object: &Arc<Object>, range: Range<u64>, crcs: Vec<
 /// Dropping one of its futures loses nothing.
 pub(super) struct ChunkBytes {
     pub object: Arc<Object>,
+    pub cut: Option<Box<Cut<ChunkBytes>>>,
     arrived: VecDeque<Bytes>,
     requested: VecDeque<Fetch>,
     unrequested: Option<Unrequested>,
@@ -56,7 +58,7 @@ impl ChunkBytes {
     /// A chunk that one request brings.
     pub fn whole(object: Arc<Object>, bytes: u64, fetch: Fetch) -> Self {
         let (arrived, requested) = (VecDeque::new(), [fetch].into());
-        Self { object, arrived, requested, unrequested: None, remaining: bytes }
+        Self { object, cut: None, arrived, requested, unrequested: None, remaining: bytes }
     }
 
     /// A chunk of which only about `memory` is held at once, or else two of the windows that `crcs`
@@ -75,7 +77,7 @@ impl ChunkBytes {
         let (remaining, crcs, io) = (range.end - range.start, crcs.into_iter(), io.clone());
         let unrequested = Some(Unrequested { range, crcs, io, request_bytes, at_once });
         let (arrived, requested) = (VecDeque::new(), VecDeque::new());
-        Self { object, arrived, requested, unrequested, remaining }
+        Self { object, cut: None, arrived, requested, unrequested, remaining }
     }
 
     pub fn request(&mut self) {

@@ -84,7 +84,8 @@ impl ColumnReader {
         let width = ty.primitive_width().unwrap_or(width);
         let output = |wanted| Output::new(wanted, is_flat.then_some(&ty), width);
         let outputs = outputs.iter().cloned().map(output).collect();
-        let pages = leaves.clone().zip(chunks);
+        let mut pages = leaves.clone().zip(chunks).peekable();
+        let row = pages.peek().and_then(|it| it.1.cut.as_ref()).map_or(0, |it| it.first_row);
         let mut pages = pages.map(|(leaf, bytes)| Pages::new(bytes, metadata.column(leaf)));
         let decoder = if is_flat {
             let pages = pages.next().expect("a column has a leaf");
@@ -94,7 +95,7 @@ impl ColumnReader {
             Decoder::Stock(Box::new(StockDecoder::new(file, group, leaves.clone(), each, limits)))
         };
         let (file, convert, held) = (file.clone(), std::convert::identity, VecDeque::new());
-        Self { file, decoder, root, cost, convert, row: 0, skip: 0, held, given: 0, outputs }
+        Self { file, decoder, root, cost, convert, row, skip: 0, held, given: 0, outputs }
     }
 
     fn name(&self) -> &String {

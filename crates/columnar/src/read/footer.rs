@@ -214,7 +214,7 @@ impl Footer {
     }
 
     /// As [`Self::block_bounds`], for one row group.
-    pub(super) fn group_bounds(&self, group: usize, column: &str) -> Option<BlockRange> {
+    pub(crate) fn group_bounds(&self, group: usize, column: &str) -> Option<BlockRange> {
         let ty = crate::types::scan_type(self.schema.field_with_name(column).ok()?.data_type());
         let chunk = self.metadata.row_group(group).column(self.leaves(column).next()?);
         let is_whole = ty.is_integer() || matches!(ty, DataType::Decimal128(_, 0));

@@ -22,6 +22,7 @@ mod lz77;
 pub(crate) mod object;
 mod output;
 mod page;
+pub(crate) mod page_starts;
 mod pages;
 mod piece;
 mod plain;
@@ -57,7 +58,7 @@ use self::object::Counts;
 use self::plan::{Planned, Planner};
 pub use self::predicate::{ColumnPredicate, Keep, is_true};
 use self::selection::extent;
-use crate::{Error, Io};
+use crate::{Error, Filters, Io};
 
 /// A file, and the store of its bucket.
 #[derive(Clone, Debug)]
@@ -93,6 +94,8 @@ pub struct ScanOptions {
     /// Rows of the files laid end to end, before any is filtered out.
     pub span: Option<Span>,
     pub prune: Option<Prune>,
+    /// By these it skips the row groups that no route has a row in. They must be of all that it keeps.
+    pub filters: Filters,
     /// Whom rows are for. Without any, there is one for all rows and columns.
     pub routes: Vec<Route>,
     /// Bytes for fetched data, decompressed pages and the batch that is being made.
@@ -116,6 +119,7 @@ impl ScanOptions {
             keep: None,
             span: None,
             prune: None,
+            filters: Filters::default(),
             routes: Vec::new(),
             memory: 64 << 20,
             fetch_memory: 0,

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use object_store::ObjectStore;
 use object_store::path::Path;
 use rebundle_cache::Entry;
+use rebundle_model::table::SourceFile;
 use rebundle_s3::ErrorKind;
 use tokio::time::Instant;
 
@@ -34,6 +35,11 @@ pub(crate) struct Counts {
 }
 
 impl Object {
+    pub fn of(store: &Arc<dyn ObjectStore>, file: &SourceFile) -> Self {
+        let (store, key, etag) = (store.clone(), file.key.clone(), file.etag.clone());
+        Self { store, key, bytes: file.bytes, etag, counts: Arc::default(), scanned: None }
+    }
+
     /// Exactly these bytes of the version that was imported, or an error.
     pub async fn read(&self, range: Range<u64>) -> Result<Bytes, Error> {
         let bytes = match &self.scanned {

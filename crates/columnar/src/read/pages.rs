@@ -23,6 +23,10 @@ const MAX_HEADER_BYTES: usize = 16 << 20;
 
 pub(super) struct Pages {
     bytes: ChunkBytes,
+    /// If `bytes` are only for the dictionary, those of the pages.
+    after_dictionary: Option<ChunkBytes>,
+    /// Bytes before the first page that is no dictionary.
+    skip: usize,
     pub column: ColumnDescPtr,
     codec: Compression,
     /// Values in the pages that are still to come.
@@ -60,9 +64,19 @@ impl StoredPage {
 }
 
 impl Pages {
-    pub fn new(bytes: ChunkBytes, chunk: &ColumnChunkMetaData) -> Self {
+    pub fn new(mut bytes: ChunkBytes, chunk: &ColumnChunkMetaData) -> Self {
         let (column, codec) = (chunk.column_descr_ptr(), chunk.compression());
-        Self { bytes, column, codec, values_left: chunk.num_values() as u64 }
+        let (mut after_dictionary, mut skip, mut values_left) =
+            (None, 0, chunk.num_values() as u64);
+        if let Some(cut) = bytes.cut.take() {
+            (skip, values_left) = (cut.skip, values_left - cut.first_row as u64);
+            after_dictionary = cut.dictionary.map(|it| std::mem::replace(&mut bytes, it));
+        }
+        Self { bytes, after_dictionary, skip, column, codec, values_left }
+    }
+
+    pub fn bytes_left(&self) -> u64 {
+        self.bytes.remaining()
     }
 
     pub fn key(&self) -> &str {
@@ -72,13 +86,22 @@ impl Pages {
     /// The next dictionary, or page with values. Dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<StoredPage, Error> {
         loop {
+            if self.skip > 0 && self.after_dictionary.is_none() {
+                self.bytes.wait_for(self.skip).await?;
+                self.bytes.advance(std::mem::take(&mut self.skip));
+            }
             let (header, header_bytes) = self.next_header().await?;
             let page_bytes = header_bytes + header.compressed_bytes as usize;
             self.bytes.wait_for(page_bytes).await?;
             let body = self.bytes.peek(page_bytes).slice(header_bytes..page_bytes);
             self.bytes.advance(page_bytes);
             match header.kind {
-                PageKind::Dictionary => {}
+                PageKind::Dictionary => {
+                    self.after_dictionary.take().into_iter().for_each(|it| self.bytes = it)
+                }
+                _ if self.after_dictionary.is_some() => {
+                    return Err(self.corrupt("has no dictionary"));
+                }
                 PageKind::Index => continue,
                 _ if header.values == 0 => continue,
                 _ => self.values_left -= u64::from(header.values),

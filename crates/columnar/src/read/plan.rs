@@ -19,9 +19,10 @@ use super::demand::Demand;
 use super::file::OpenFile;
 use super::footer::TAIL_BYTES;
 use super::object::Counts;
+use super::page_starts::Cut;
 use super::{Input, ScanOptions};
-use crate::Error;
 use crate::io::{Borrower, Credit, Use};
+use crate::{Error, FileFilter};
 
 const MAX_HELD_WHOLE: u32 = 1 << 16;
 const FILES_AHEAD: usize = 4;
@@ -102,19 +103,23 @@ impl Planner {
             let first_row = next_row;
             next_row += input.file.rows;
             let keep = self.options.keep.as_ref();
+            let (routes, filters) = (&self.options.routes, &self.options.filters);
             if !self.within(first_row..next_row).is_empty()
+                && routes.iter().any(|it| filters.may_pass(&input.file, &it.predicates))
                 && keep.is_none_or(|keep| keep.blocks.overlaps(input.file.blocks))
             {
                 wanted.push((input, first_row));
             }
         }
         let mut files_left = wanted.len();
+        let filters = wanted.iter().map(|(input, _)| self.options.filters.of(&input.file));
+        let mut filters = Vec::from_iter(filters).into_iter();
         let opening = futures::stream::iter(wanted).map(|(input, row)| self.open(input, row));
         let mut files = opening.buffered(FILES_AHEAD).boxed();
         while let Some(file) = files.next().await {
             let file = Arc::new(file?);
             files_left -= 1;
-            let mut groups = self.select(&file)?.into_iter().peekable();
+            let mut groups = self.select(&file, filters.next().flatten())?.into_iter().peekable();
             while let Some(first) = groups.next() {
                 // Small row groups that lie close together share their requests.
                 let (mut extent, mut together) = (first.extent(), vec![first]);
@@ -152,7 +157,7 @@ impl Planner {
         async move { task.await.map_err(|error| Error::store(key, error))? }
     }
 
-    fn select(&self, file: &OpenFile) -> Result<Vec<Selected>, Error> {
+    fn select(&self, file: &OpenFile, filter: Option<&FileFilter>) -> Result<Vec<Selected>, Error> {
         let (mut next_row, mut selected) = (file.first_row, Vec::new());
         let demand = Arc::new(Demand::new(&self.options, file)?);
         if !demand.open_lanes.contains(&true) {
@@ -165,7 +170,13 @@ impl Planner {
             // The bounds of reversed values are no bounds of what is delivered.
             let prune =
                 self.options.prune.as_ref().filter(|_| self.options.little_endian.is_empty());
-            if rows.is_empty() || prune.is_some_and(|prune| prune(group)) {
+            let lacks_all = |it: &FileFilter| {
+                !self.options.routes.iter().any(|route| it.may_pass_in(index, &route.predicates))
+            };
+            if rows.is_empty()
+                || filter.is_some_and(lacks_all)
+                || prune.is_some_and(|prune| prune(group))
+            {
                 continue;
             }
             let mut demand = demand.clone();
@@ -185,14 +196,21 @@ impl Planner {
                 }
             }
             let leaves = demand.columns.iter().flat_map(|column| column.leaves.clone());
-            let chunks: Vec<_> = leaves
+            let mut chunks: Vec<_> = leaves
                 .clone()
                 .map(|leaf| file.checksums.chunk(&file.footer, index, leaf))
                 .collect();
             let pages =
                 |leaf| (group.column(leaf).uncompressed_size() as u64).min(OPEN_COLUMN_BYTES);
-            let open: u64 = leaves.map(pages).chain(chunks.iter().map(least_windows)).sum();
+            let open: u64 = leaves.clone().map(pages).chain(chunks.iter().map(least_windows)).sum();
             let spills = demand.columns.len() >= MIN_SPILLED_COLUMNS && open > 2 * self.share(1);
+            if let Some(filter) = filter.filter(|_| !spills && rows.len() < next_row - first_row) {
+                let own = rows.start - first_row..rows.end - first_row;
+                let cut = |(chunk, leaf): (Chunk, _)| {
+                    chunk.cut(filter.page_starts(index, leaf), own.clone())
+                };
+                chunks = chunks.into_iter().zip(leaves).map(cut).collect();
+            }
             selected.push(Selected { index, first_row, rows, demand, spills, chunks });
         }
         Ok(selected)
@@ -217,7 +235,7 @@ impl Planner {
         is_last: bool,
     ) -> Result<(), Error> {
         let tail_start = file.object.bytes - file.tail.len() as u64;
-        let chunks = || groups.iter().flat_map(|group| &group.chunks);
+        let chunks = || groups.iter().flat_map(Selected::all_chunks);
         let ranges = chunks().map(|chunk| chunk.range.clone()).filter(|it| it.start < tail_start);
         let ranges = joined(ranges.collect());
         let bytes: u64 = ranges.iter().map(length).sum();
@@ -277,13 +295,22 @@ impl Planner {
                 ChunkBytes::whole(object, size, fetch.boxed())
             }
         };
+        let with_dictionary = |mut chunk: Chunk| {
+            let cut = chunk.cut.take().map(|it| {
+                let Cut { dictionary, skip, first_row } = *it;
+                Box::new(Cut { dictionary: dictionary.map(chunk_bytes), skip, first_row })
+            });
+            let mut bytes = chunk_bytes(chunk);
+            bytes.cut = cut;
+            bytes
+        };
         for mut group in groups {
             let leaves = group.demand.columns.iter().map(|it| it.leaves.len()).max().unwrap_or(1);
             let later = |chunk| windows(chunk, self.share(4) / (SPILLED_AT_ONCE * leaves) as u64);
             let chunks = std::mem::take(&mut group.chunks).into_iter();
             let chunks = match group.spills {
                 true => chunks.map(later).collect(),
-                false => chunks.map(chunk_bytes).collect(),
+                false => chunks.map(with_dictionary).collect(),
             };
             let planned = Planned { file: file.clone(), group, chunks, credit: credit.clone() };
             let _ = self.groups.send(Ok(Some(planned)));
@@ -293,8 +320,14 @@ impl Planner {
 }
 
 impl Selected {
+    fn all_chunks(&self) -> impl Iterator<Item = &Chunk> {
+        self.chunks
+            .iter()
+            .chain(self.chunks.iter().filter_map(|it| it.cut.as_ref()?.dictionary.as_ref()))
+    }
+
     fn extent(&self) -> Range<u64> {
-        self.chunks.iter().map(|chunk| chunk.range.clone()).reduce(hull).unwrap_or(0..0)
+        self.all_chunks().map(|chunk| chunk.range.clone()).reduce(hull).unwrap_or(0..0)
     }
 }
 

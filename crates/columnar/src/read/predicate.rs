@@ -11,6 +11,7 @@ use rebundle_model::BlockRange;
 
 use super::hex;
 use super::page::invalid;
+use crate::OneOf;
 use crate::types::cast_stored;
 
 type Verdicts = Result<BooleanBuffer, String>;
@@ -23,6 +24,7 @@ pub struct ColumnPredicate {
     pub column: String,
     pub(super) passes_null: bool,
     test: Arc<Test>,
+    pub(crate) one_of: Option<Arc<OneOf>>,
 }
 
 impl PartialEq for ColumnPredicate {
@@ -85,8 +87,18 @@ impl ColumnPredicate {
         Self { passes_null: true, ..self }
     }
 
+    /// Says that it passes no other values than these.
+    pub fn passing_only(self, values: Option<OneOf>) -> Self {
+        Self { one_of: values.filter(|_| !self.passes_null).map(Arc::new), ..self }
+    }
+
+    /// Whether a file's filter can say anything of it.
+    pub fn seeks_values(&self) -> bool {
+        self.one_of.is_some()
+    }
+
     fn of(column: String, test: impl Fn(&Tested) -> Verdicts + Send + Sync + 'static) -> Self {
-        Self { column, passes_null: false, test: Arc::new(test) }
+        Self { column, passes_null: false, test: Arc::new(test), one_of: None }
     }
 
     pub(super) fn evaluate(&self, values: &Tested) -> parquet::errors::Result<BooleanBuffer> {

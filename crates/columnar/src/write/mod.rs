@@ -214,6 +214,21 @@ impl FileWriter {
         self.upload.bytes() + self.group.as_ref().map_or(0, RowGroup::bytes) as u64
     }
 
+    /// The memory of its open row group, and of output that is too little to be sent yet.
+    pub fn held(&self) -> [usize; 2] {
+        [self.group.as_ref().map_or(0, RowGroup::memory), self.upload.unsent_bytes()]
+    }
+
+    /// Ends the open row group early, which frees most of its memory.
+    pub async fn flush(&mut self) -> Result<(), Error> {
+        self.check_whole()?;
+        self.torn = true;
+        self.close_group()?;
+        self.upload.send(0).await?;
+        self.torn = false;
+        Ok(())
+    }
+
     /// Stores the file. Without rows there is none.
     pub async fn finish(self) -> Result<Option<DataFile>, Error> {
         OptionFuture::from(self.close()?).await.transpose()

@@ -4,6 +4,7 @@ mod comparisons;
 mod counts;
 mod digests;
 mod files;
+mod filters;
 mod hashes;
 mod import;
 mod lost_rows;
@@ -96,6 +97,7 @@ pub(crate) async fn inspect_with(
         Inspection::ReadChains(it) => answer(it, |it| chains::read(&store, it)).await,
         Inspection::Hashes(it) => hashes::inspect(stores, room, *it).await,
         Inspection::CheckFiles(it) => answer(it, |it| files::check(&stores, it)).await,
+        Inspection::WriteFilters(it) => answer(it, |it| filters::write(&stores, it)).await,
         Inspection::CheckRows(it) => answer(it, |it| reader.check(it)).await,
         Inspection::DiffRows(it) => answer(it, |it| reader.diff(it)).await,
         Inspection::CheckFooters(it) => answer(it, |it| import::footers(&store, it)).await,

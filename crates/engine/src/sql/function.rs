@@ -22,11 +22,12 @@ use super::class::classify;
 use super::cross_bundle::NeedsHash;
 use super::demands::tell_scans;
 use super::leaf::{Leaf, Routes};
+use super::needs::Needs;
 use super::operators::Operators;
 use super::order::{Order, in_order_of_input};
 use super::pipeline::Pipeline;
 use super::table::SourceTable;
-use super::whole::{PerBundle, Whole, WholeTable, Witness, settle_shared};
+use super::whole::{Listed, PerBundle, Whole, WholeTable, Witness, settle_shared};
 use super::{cross_bundle, flow};
 use crate::{Batches, Call, Function, Route};
 
@@ -55,6 +56,8 @@ pub struct SqlFunction {
     reads: Vec<SchemaRef>,
     routes: Vec<Route>,
     executor: Executor,
+    needed: Needs,
+    listed: Option<Listed>,
     witness: Option<Arc<Witness>>,
 }
 
@@ -101,6 +104,14 @@ impl Executor {
         };
         let leaf = |pipeline| routes.leaf(pipeline, plan.schema().inner(), session);
         Ok(Self::Leaves(pipelines.iter().map(leaf).try_collect()?))
+    }
+
+    fn needs(&self) -> Needs {
+        match self {
+            Self::Leaves(all) => Needs::Any(all.iter().map(|it| Needs::Rows(it.input)).collect()),
+            Self::Operators(operators) => Needs::of(operators.plan()),
+            Self::PerBundle(_) => Needs::NOTHING,
+        }
     }
 
     pub fn call(&self, call: Call) -> Batches {
@@ -210,7 +221,7 @@ impl SqlFunction {
         };
         let (executor, routes) = match whole.is_read_by(&plan) {
             true => {
-                let per_bundle = PerBundle::new(executed, sources.len(), whole, &session);
+                let per_bundle = PerBundle::new(executed.clone(), sources.len(), whole, &session);
                 let per_bundle = per_bundle.await.map_err(problem)?;
                 (Executor::PerBundle(Arc::new(per_bundle)), Route::each(&reads))
             }
@@ -223,6 +234,11 @@ impl SqlFunction {
         if let Some(witness) = &witness {
             witness.begin().map_err(|fault| Problem::unavailable(fault.to_string()))?;
         }
+        let may_skip = !cross_bundle::has_checks(&executed);
+        let listed = match unbound.as_ref().filter(|_| may_skip) {
+            Some(plan) => whole.seen_by(None).listed(plan, &session).await,
+            None => None,
+        };
         Ok(Self {
             output,
             kinds,
@@ -237,6 +253,8 @@ impl SqlFunction {
             reads,
             plan: unbound.unwrap_or(plan),
             routes,
+            needed: if may_skip { executor.needs() } else { Needs::NOTHING },
+            listed,
             executor,
             witness,
         })
@@ -314,6 +332,14 @@ impl Function for SqlFunction {
 
     fn witness(&self) -> Option<&Arc<Witness>> {
         self.witness.as_ref()
+    }
+
+    fn may_give_rows(&self, has_rows: &dyn Fn(usize) -> bool) -> bool {
+        self.needed.are_met(has_rows)
+    }
+
+    fn listed(&self) -> Option<&Listed> {
+        self.listed.as_ref()
     }
 
     fn orders_rows(&self) -> bool {

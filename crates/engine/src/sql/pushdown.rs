@@ -20,7 +20,7 @@ use rebundle_columnar::{ColumnPredicate, Prune, is_true};
 
 use super::lower::lower_expr;
 use super::pipeline::{by_position, column, columns_used, substitute};
-use super::{normal, prune};
+use super::{normal, one_of, prune};
 
 /// A row that fails any of this makes no difference to a function's output.
 #[derive(Clone, Default)]
@@ -49,7 +49,10 @@ impl Pushdown {
             let alone: Vec<_> =
                 tests.into_iter().map(|it| substitute(it, |_| column(0))).try_collect()?;
             for test in normal::conjuncts(alone) {
-                found.predicates.push(predicate(&test, &scan.fields()[at], session)?);
+                let field = &scan.fields()[at];
+                found
+                    .predicates
+                    .push(predicate(&test, field, session)?.passing_only(one_of::of(&test, field)));
                 found.tests.push(substitute(test, |_| name(at))?);
             }
         }

@@ -1,27 +1,27 @@
-//! One job's part in a task: its function, and the file that it is writing.
+//! One job's part in a task: its function, and the files that it is writing.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::future::{BoxFuture, OptionFuture, Shared, join};
 use futures::{FutureExt, TryStreamExt};
-use object_store::ObjectStore;
 use parking_lot::Mutex;
-use rebundle_columnar::{
-    FileWriter, Io, WriteOptions, conform_keeping_layouts, scan_schema, target_schema,
-};
+use rebundle_columnar::{conform_keeping_layouts, scan_schema, target_schema};
 use rebundle_digest::Digester;
+use rebundle_model::Problem;
+use rebundle_model::digest::RowDigest;
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{Ending, Failure};
-use rebundle_model::{Problem, layout};
 use tokio_util::task::TaskTracker;
 
 use super::held::Held;
 use super::lease::{Checkpoint, LeasedTask};
 use super::memo::{self, Memos};
+use super::output::{Files, Output};
 use super::pace::Pace;
 use crate::batches::visible_bytes;
 use crate::function::Batching;
@@ -40,6 +40,8 @@ pub struct Loaded {
     pub steps: Mutex<Pace>,
     /// As in [`memo::recipe`].
     pub recipe: u128,
+    /// Its last task read its input, and had no rows to call it on.
+    pub was_idle: AtomicBool,
     orders_rows: bool,
     checks: Option<Arc<RowChecks>>,
 }
@@ -58,6 +60,7 @@ impl Loaded {
             calls,
             steps,
             recipe: memo::recipe(plan),
+            was_idle: AtomicBool::new(false),
             orders_rows,
             checks,
         })
@@ -65,6 +68,15 @@ impl Loaded {
 
     pub fn is_row_wise(&self) -> bool {
         self.function.query().map_or(self.plan.splitting, |it| it.sql.splitting) == Splitting::Rows
+    }
+
+    fn digester(&self, lease: &LeasedTask) -> Option<Digester> {
+        let ordered_by = self.orders_rows.then_some(self.plan.block_column.as_str());
+        Some(Digester::new(lease.task.digests.as_ref()?.key, &self.plan.columns, ordered_by))
+    }
+
+    pub fn digest_of_no_rows(&self, lease: &LeasedTask) -> Option<RowDigest> {
+        self.digester(lease).as_mut().map(Digester::take)
     }
 
     /// Set if it is fed by [`super::batches`], and not in steps.
@@ -88,9 +100,7 @@ pub struct Consumer {
     pub held: Option<Held>,
     lease: Arc<LeasedTask>,
     print: Printer,
-    output: Output,
-    /// Opened by the first output row since the last result.
-    file: Option<FileWriter>,
+    pub files: Files,
     /// Has the rows since the last result.
     digester: Option<Digester>,
     /// Has their keys.
@@ -98,14 +108,6 @@ pub struct Consumer {
     memos: Option<Memos>,
     /// Ready once every result so far has been reported, or never will be.
     reported: Shared<BoxFuture<'static, ()>>,
-}
-
-/// Where a consumer writes, and the memory of its writer.
-#[derive(Clone)]
-pub struct Output {
-    pub store: Arc<dyn ObjectStore>,
-    pub io: Io,
-    pub memory: usize,
 }
 
 /// The terms of one call.
@@ -144,12 +146,11 @@ impl Consumer {
         let (spent, charged) = (Duration::ZERO, Duration::ZERO);
         let rows = |at: usize| lease.task.inputs[at].iter().map(|file| file.rows).sum();
         let source_rows = lease.task.inputs_of(&run.plan).into_iter().map(rows).collect();
-        let ordered_by = run.orders_rows.then_some(run.plan.block_column.as_str());
-        let digester = (lease.task.digests.as_ref())
-            .map(|digests| Digester::new(digests.key, &run.plan.columns, ordered_by));
-        let keys = run.checks.as_ref().and_then(|it| KeyProof::new(it, output.memory));
+        let digester = run.digester(lease);
+        let keys = run.checks.as_ref().and_then(|it| KeyProof::new(it, output.share));
         Self {
             memos: Memos::of(lease, &run, &output.store),
+            files: Files::new(lease, at, &run.plan, output),
             at,
             run,
             inputs,
@@ -159,8 +160,6 @@ impl Consumer {
             held: None,
             lease: Arc::clone(lease),
             print,
-            output,
-            file: None,
             digester,
             keys,
             reported: async {}.boxed().shared(),
@@ -240,32 +239,14 @@ impl Consumer {
             self.keys.iter_mut().try_for_each(|it| it.add(&batch))?;
         }
         if self.digester.is_some() && self.lease.only_digests(self.at) {
-            self.file = None;
+            self.files.discard();
             return Ok(());
         }
-        let file = match self.file.take() {
-            Some(file) => file,
-            None => self.open(since)?,
-        };
-        Ok(self.lease.with_store(self.file.insert(file).write(&batch)).await?)
-    }
-
-    fn open(&self, since: u64) -> Result<FileWriter, Fault> {
-        let plan = &self.run.plan;
-        let folder = layout::attempt(plan.target, &self.lease.attempt(self.at));
-        let options = WriteOptions {
-            columns: plan.columns.clone(),
-            block_column: plan.block_column.clone(),
-            blocks: self.lease.task.bundle.blocks(),
-            memory: self.output.memory,
-        };
-        let key = format!("{folder}/{}{since}.parquet", self.lease.file_prefix);
-        let store = Arc::clone(&self.output.store);
-        Ok(FileWriter::new(store, key, &options)?.with_io(self.output.io.clone()))
+        self.lease.with_store(self.files.write(&batch, since)).await
     }
 
     pub fn discard(&mut self) {
-        self.file = None;
+        self.files.discard();
         if let Some(held) = &mut self.held {
             held.rows = held.rows.sibling();
         }
@@ -274,8 +255,8 @@ impl Consumer {
         self.memos.iter().for_each(Memos::discard);
     }
 
-    /// Closes the open file. Once it is stored and all earlier ones are reported, it is reported as
-    /// the output of `piece`. If it cannot be stored, the attempt ends.
+    /// Closes its files. Once they are stored and all earlier ones are reported, they are reported as
+    /// the output of `piece`. If one cannot be stored, the attempt ends.
     pub fn report(&mut self, piece: Checkpoint, uploads: &TaskTracker) {
         let (lease, at, earlier) = (Arc::clone(&self.lease), self.at, self.reported());
         let digest = self.digester.as_mut().map(Digester::take);
@@ -283,20 +264,19 @@ impl Consumer {
         let memo = OptionFuture::from(
             self.memos.as_ref().map(|it| it.write(piece.span, digest, keys_differ)),
         );
-        let close = AssertUnwindSafe(|| self.file.take().map_or(Ok(None), FileWriter::close));
-        let closed = std::panic::catch_unwind(close).map_err(|panic| Fault::panicked(&*panic));
+        let closed = self.files.close();
         let report = async move {
             let stored = async {
                 earlier.await;
-                Ok(OptionFuture::from(closed??).await.transpose()?)
+                closed.await
             };
             match lease.ended(at).run_until_cancelled(join(stored, memo).map(|it| it.0)).await {
-                Some(Ok(file)) => lease.result(at, piece, file, digest, keys_differ),
+                Some(Ok(files)) => lease.result(at, piece, files, digest, keys_differ),
                 Some(Err(fault)) => lease.end(at, ending(fault, false)),
                 None => {}
             }
         };
-        let task = self.output.io.spawn(uploads.track_future(report));
+        let task = self.files.output.io.spawn(uploads.track_future(report));
         self.reported = task.map(|done| done.expect("a report does not panic")).boxed().shared();
     }
 

@@ -193,18 +193,27 @@ impl LeasedTask {
 
     /// Finishes an attempt that has not started, whose `rows` are known and sound. It does nothing after a split.
     pub fn spare(&self, at: usize, rows: RowDigest, cost: Duration) {
-        let (state, &Task { span, by_blocks, .. }) = (self.state.lock(), &self.task);
+        self.finish_early(at, Some(rows), cost, true);
+    }
+
+    /// Likewise for one that has no rows. That is their `digest`, if the task asks for any.
+    pub fn finish_empty(&self, at: usize, digest: Option<RowDigest>, cost: Duration) {
+        self.finish_early(at, digest, cost, false);
+    }
+
+    fn finish_early(&self, at: usize, digest: Option<RowDigest>, cost: Duration, is_spared: bool) {
+        let (mut state, &Task { span, by_blocks, .. }) = (self.state.lock(), &self.task);
         if state.unclaimed == span && !self.ended[at].is_cancelled() {
             self.outbox.report(Report::Result(SpanResult {
                 attempt: self.attempt(at),
                 span,
                 by_blocks,
                 files: Vec::new(),
-                digest: Some(rows),
+                digest,
                 cost_ms: millis(cost),
-                bytes_read: 0,
+                bytes_read: std::mem::take(&mut state.bytes_read),
                 keys_differ: true,
-                is_spared: true,
+                is_spared,
             }));
             self.outbox.report(self.last_word(at, Ending::Finished));
         }

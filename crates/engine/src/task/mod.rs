@@ -3,6 +3,7 @@
 //! [`routes`] says what is read, [`steps`] cuts it, and [`shared_scan`] calls the functions. A Python
 //! `transform` has [`batches`], unless it has a `SOURCE`: see [`held`].
 
+mod absent;
 mod batches;
 pub mod by_block;
 mod calls;
@@ -11,6 +12,7 @@ mod gather;
 mod held;
 mod lease;
 mod memo;
+mod output;
 mod pace;
 mod ranges;
 mod replay;
@@ -33,7 +35,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::join_all;
 use itertools::Itertools;
-use rebundle_columnar::{Io, Limits};
+use rebundle_columnar::{Filters, Io, Limits};
 use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::slot_link::SlotSetup;
 use rebundle_model::worker_link::Ending;
@@ -41,11 +43,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::TaskTracker;
 
 pub use self::calls::light_slices;
-use self::consumer::{Consumer, Output};
+use self::consumer::Consumer;
 pub use self::consumer::{Loaded, ending};
 pub use self::held::for_bundle;
 pub use self::lease::LeasedTask;
 use self::memo::Memos;
+use self::output::Output;
 pub use self::pace::{Pace, Pieces};
 use self::routes::Reads;
 pub use self::shared_scan::OUTPUT_BYTES;
@@ -75,6 +78,8 @@ pub struct Prepared {
     reads: Reads,
     scans: FirstScans,
     limits: Limits,
+    /// What its writers may hold together, if they could each take more than their part.
+    writers: Option<usize>,
     credit: Option<OwnedSemaphorePermit>,
 }
 
@@ -127,9 +132,14 @@ impl Runner {
         runs: Vec<(usize, Arc<Loaded>)>,
     ) -> Option<Prepared> {
         join_all(runs.iter().map(|(at, run)| self.spare(&lease, *at, run))).await;
+        let filters = self.end_by_filters(&lease, &runs).await;
+        if lease.stop.is_cancelled() {
+            return None;
+        }
         let bytes: u64 = lease.task.inputs.iter().flatten().map(|file| file.bytes).sum();
         let credit = self.prefetch_credits.take(bytes.try_into().unwrap_or(usize::MAX)).await;
-        self.begin(lease, runs, Some(credit))
+        lease.stop.run_until_cancelled(self.end_by_tests(&lease, &runs, &filters)).await;
+        self.begin(lease, runs, &filters, Some(credit))
     }
 
     /// Ends the job if its [`memo`]s tell its rows.
@@ -146,6 +156,7 @@ impl Runner {
         &self,
         lease: Arc<LeasedTask>,
         mut runs: Vec<(usize, Arc<Loaded>)>,
+        filters: &Filters,
         credit: Option<OwnedSemaphorePermit>,
     ) -> Option<Prepared> {
         runs.retain(|(at, _)| !lease.ended(*at).is_cancelled());
@@ -169,20 +180,25 @@ impl Runner {
             }
         };
         let memory = self.budget.writer(row_wise, runs.len());
+        let writers = self.budget.writers(row_wise).min(memory * runs.len());
         let is_sql = runs.iter().all(|(_, run)| run.plan.function.language == Language::Sql);
-        let mut limits = self.budget.pool(row_wise && is_sql, memory * runs.len());
+        let mut limits = self.budget.pool(row_wise && is_sql, writers);
         if is_sql && !row_wise && (runs.len() > 1 || unit == Splitting::Blocks) {
             let extra = self.budget.extra_fetch(runs.len());
             reads.add_fetch_memory(extra);
             limits.total += extra;
         }
-        reads.sources.iter_mut().for_each(|source| source.options.read_ahead = limits.read_ahead);
-        let output = Output { store, io: self.stores.io.clone(), memory };
+        for Source { options, .. } in &mut reads.sources {
+            (options.read_ahead, options.filters) = (limits.read_ahead, filters.clone());
+        }
+        let (io, share) = (self.stores.io.clone(), writers / runs.len());
+        let (output, writers) =
+            (Output { store, io, memory, share }, (share < memory).then_some(writers));
         let consumer = |((at, run), inputs)| Consumer::new(&lease, at, run, inputs, output.clone());
         let consumers = runs.into_iter().zip(reads.inputs.clone()).map(consumer).collect_vec();
         let runs = consumers.iter().map(|consumer| Arc::clone(&consumer.run)).collect_vec();
         let scans = self.first_scans(&runs, &reads, &lease);
-        Some(Prepared { lease, consumers, reads, scans, limits, credit })
+        Some(Prepared { lease, consumers, reads, scans, limits, writers, credit })
     }
 
     fn first_scans(&self, runs: &[Arc<Loaded>], reads: &Reads, lease: &LeasedTask) -> FirstScans {
@@ -201,7 +217,7 @@ impl Runner {
     }
 
     pub async fn run(&self, task: Prepared) {
-        let Prepared { lease, consumers, reads, mut scans, limits, credit } = task;
+        let Prepared { lease, consumers, reads, mut scans, limits, writers, credit } = task;
         drop(credit);
         lease.start();
         self.stores.io.set_limits(limits);
@@ -210,7 +226,7 @@ impl Runner {
         let runs = consumers.iter().map(|consumer| Arc::clone(&consumer.run)).collect_vec();
         let _holds = runs.iter().map(|run| run.function.hold()).collect_vec();
         let forget = || runs.iter().for_each(|run| run.function.forget());
-        let mut shared_scan = SharedScan::new(self, &lease, consumers);
+        let mut shared_scan = SharedScan::new(self, &lease, consumers, writers);
         let fault = loop {
             forget();
             let feed = async {

@@ -114,7 +114,12 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
         let inner = Arc::new(outer.inner(task, self.tasks, reports));
         let work = async {
             // Tasks that wait behind this one may hold all the credit.
-            if let Some(task) = runner.begin(Arc::clone(&inner), vec![(0, loaded.into())], None) {
+            if let Some(task) = runner.begin(
+                Arc::clone(&inner),
+                vec![(0, loaded.into())],
+                &Default::default(),
+                None,
+            ) {
                 runner.run(task).await;
             }
         };

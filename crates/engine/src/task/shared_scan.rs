@@ -4,6 +4,7 @@
 //! whose rows are [`Held`] has a single result, for the whole bundle.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -29,6 +30,8 @@ const SLOW_FACTOR: u32 = 4;
 const SLOW_FLOOR: Duration = Duration::from_secs(2);
 /// The same for Python, which may have to start an interpreter. By then, no SQL waits for it.
 const SLOW_PYTHON_FLOOR: Duration = Duration::from_secs(10);
+/// How many of the others a consumer's time is compared with.
+const PEERS: usize = 16;
 /// What a call on rows should give at most, since it may build all of it at once.
 pub const OUTPUT_BYTES: usize = 16 << 20;
 
@@ -36,6 +39,8 @@ pub struct SharedScan<'a> {
     pub runner: &'a Runner,
     pub lease: &'a Arc<LeasedTask>,
     consumers: Vec<Consumer>,
+    /// What their writers may hold together, if they could each take more than their part.
+    writers: Option<usize>,
     /// The input that has been computed since the last result.
     done: Span,
     pub frugal: bool,
@@ -67,6 +72,7 @@ impl<'a> SharedScan<'a> {
         runner: &'a Runner,
         lease: &'a Arc<LeasedTask>,
         mut consumers: Vec<Consumer>,
+        writers: Option<usize>,
     ) -> Self {
         let spool = runner.spool();
         for consumer in &mut consumers {
@@ -81,6 +87,7 @@ impl<'a> SharedScan<'a> {
             runner,
             lease,
             consumers,
+            writers,
             done: Span { start, end: start },
             frugal: false,
             started: now,
@@ -121,16 +128,36 @@ impl<'a> SharedScan<'a> {
                 Some(Err(Fault::Memory(_))) if !self.frugal && !self.is_shared() => {
                     return Err(self.start_again());
                 }
-                Some(Err(fault)) => {
-                    self.consumers[turn].discard();
-                    self.lease.with_store(self.consumers[turn].reported()).await;
-                    self.lease.end(at, ending(fault, self.is_shared()));
-                }
+                Some(Err(fault)) => self.fail(turn, fault).await,
                 None => self.consumers[turn].discard(),
             }
+            self.fit_writers().await;
         }
         self.drop_ended();
         Ok(())
+    }
+
+    async fn fail(&mut self, turn: usize, fault: Fault) {
+        self.consumers[turn].discard();
+        self.lease.with_store(self.consumers[turn].reported()).await;
+        self.lease.end(self.consumers[turn].at, ending(fault, self.is_shared()));
+    }
+
+    /// Takes memory back from those that hold the most, so the many that write little keep theirs.
+    async fn fit_writers(&mut self) {
+        let (lease, Some(most)) = (self.lease, self.writers) else { return };
+        while self.consumers.iter().map(|it| it.files.held()).sum::<usize>() > most
+            && let Some(turn) = self.consumers.iter().position_max_by_key(|it| it.files.held())
+        {
+            let (started, consumer) = (Instant::now(), &mut self.consumers[turn]);
+            let shrink = lease.with_store(consumer.files.shrink());
+            match lease.ended(consumer.at).run_until_cancelled(shrink).await {
+                Some(Ok(())) => {}
+                Some(Err(fault)) => self.fail(turn, fault).await,
+                None => consumer.discard(),
+            }
+            self.in_consumers += started.elapsed();
+        }
     }
 
     /// They go on alone, where no split is granted.
@@ -215,8 +242,10 @@ impl<'a> SharedScan<'a> {
             run.calls.lock().observe(rows, usage.time, fullness, sharers);
         };
         let inputs = || (consumer.select(&step.inputs), cache.for_inputs(&consumer.inputs));
+        let has_rows = |input: usize| step.sizes[consumer.inputs[input]].rows > 0;
+        let is_idle = || own.rows == 0 || !run.function.may_give_rows(&has_rows);
         match load {
-            Load::Rows | Load::Blocks { .. } if own.rows == 0 => {}
+            Load::Rows | Load::Blocks { .. } if is_idle() => {}
             Load::Blocks { .. } if run.is_row_wise() && own.rows > run.calls.lock().rows() => {
                 let mut pieces = Pieces::new(inputs().0);
                 while let most = { run.calls.lock().rows() }
@@ -265,7 +294,9 @@ impl<'a> SharedScan<'a> {
 
     fn time_left(&self, at: usize, spent: Duration) -> Duration {
         let others = self.live().filter(|other| other.at != at);
-        let (count, total) = others.fold((0, Duration::ZERO), |(n, t), o| (n + 1, t + o.spent));
+        // In a crowd, most have next to nothing to do, and would make any broad function look slow.
+        let busiest = others.map(|it| it.spent).k_largest(PEERS);
+        let (count, total) = busiest.fold((0, Duration::ZERO), |(n, t), it| (n + 1, t + it));
         let scan = self.started.elapsed().saturating_sub(self.in_consumers);
         let allowed = (scan + total / count.max(1)) * SLOW_FACTOR;
         allowed.max(SLOW_FLOOR).saturating_sub(spent)
@@ -308,6 +339,9 @@ impl<'a> SharedScan<'a> {
         let keeps_output = matches!(ending, Ending::Finished) || self.lease.stop.is_cancelled();
         if keeps_output && !self.done.is_empty() {
             self.report();
+        }
+        for Consumer { run, spent, .. } in &self.consumers {
+            run.was_idle.store(spent.is_zero(), Relaxed);
         }
         let (lease, io) = (Arc::clone(self.lease), &self.runner.stores.io);
         let end = |consumer: &Consumer| {

@@ -75,7 +75,8 @@ impl Shelves {
             histogram.add(&numbers)?;
             if !numbers.is_empty() {
                 let first = || Span { start: read.position_after(0), end: 0 };
-                positions.get_or_insert_with(first).end = read.position;
+                positions.get_or_insert_with(first).end =
+                    read.position_after(numbers.len() - 1) + 1;
             }
             if histogram.sorted {
                 for alike in numbers.values().chunk_by(|a, b| a == b) {

@@ -13,8 +13,9 @@ use rebundle_columnar::PartialWriter;
 use rebundle_model::worker_link::Ending;
 use rebundle_model::{BlockRange, layout};
 
-use super::consumer::{Consumer, Output};
+use super::consumer::Consumer;
 use super::lease::Checkpoint;
+use super::output::Output;
 use super::ranges::Ranges;
 use super::stage_inputs::StageInputs;
 use super::{LeasedTask, Loaded, Runner, ending};
@@ -83,7 +84,7 @@ impl Runner {
                 Sink::Partial(Box::new(PartialWriter::new(store, &key, schema, memory, io)?))
             }
             None => {
-                let output = Output { store, io, memory };
+                let output = Output { store, io, memory, share: memory };
                 Sink::Target(Box::new(Consumer::new(lease, 0, Arc::clone(run), Vec::new(), output)))
             }
         };

@@ -1,5 +1,6 @@
 //! Drives a slot over its real protocol, against a real store.
 
+mod absent;
 mod apart;
 mod check;
 mod control;

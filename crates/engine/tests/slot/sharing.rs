@@ -38,6 +38,37 @@ fn members_get_what_they_would_alone_from_one_read_and_fail_alone() {
     }
 }
 
+#[test]
+fn a_crowd_shares_one_read_and_those_that_write_much_give_back_their_memory() {
+    let world = World::new();
+    let logs =
+        world.table("logs", &[logs(&Shape { rows: 30_000, width: 99, ..Shape::default() })], 9000);
+    let mut slot = world.slot();
+    let runs = Vec::from_iter((0..128).map(|at| {
+        let (test, order) = match at % 2 {
+            0 => (format!("id = {at}"), "ORDER BY block_number, id"),
+            _ => (format!("id <> {at}"), ""),
+        };
+        slot.submit(
+            &format!("SELECT block_number, id, data FROM logs WHERE {test} {order}"),
+            &[&logs],
+        )
+    }));
+    let task = slot.start(&runs.iter().collect_vec(), ALL_BLOCKS);
+    let shared = slot.follow(&task, |_, _| {});
+    for (at, attempt) in shared.iter().enumerate() {
+        let rows = [1, 29_999][at % 2];
+        assert_eq!((&attempt.ending, attempt.row_count()), (&Ending::Finished, rows), "{at}");
+    }
+    let results = || shared.iter().flat_map(|it| &it.results);
+    assert!(results().map(|it| it.bytes_read).sum::<u64>() < logs.files[0].bytes * 11 / 10);
+    assert!(results().flat_map(|it| &it.files).map(|it| &it.key).all_unique());
+    let most = shared.iter().position_max_by_key(|it| it.results[0].files.len()).unwrap();
+    assert!(shared[most].results[0].files.len() > 1);
+    let alone = slot.complete(&runs[most], runs[most].all());
+    assert!(world.rows(&shared[most].results) == world.rows(&alone.results));
+}
+
 const ALL_BLOCKS: Span = Span { start: 0, end: BUNDLE_BLOCKS };
 
 #[test]

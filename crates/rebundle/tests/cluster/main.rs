@@ -18,6 +18,7 @@ mod diff;
 mod dry_runs;
 mod durability;
 mod exactness;
+mod filters;
 mod hash_keys;
 mod http_api;
 mod iceberg_catalog;

@@ -21,7 +21,7 @@ use rebundle_hashes::words::refusal;
 use rebundle_model::Problem;
 
 use self::keys::{BLOCK, Key, Keys, Kind, joined};
-pub use self::null_hashes::{NeedsHash, REQUIRE_HASH, with_checks};
+pub use self::null_hashes::{NeedsHash, REQUIRE_HASH, has_checks, with_checks};
 use self::null_hashes::{is_only_tested, list_may_have_null};
 pub use self::tie_keys::{TieInputs, Unknown};
 pub use self::walk::block_first;

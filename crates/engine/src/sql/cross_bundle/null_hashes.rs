@@ -215,3 +215,10 @@ impl ScalarUDFImpl for RequireHash {
         Ok(ColumnarValue::Scalar(true.into()))
     }
 }
+
+/// Whether a row may fail the plan even if it gives no output.
+pub fn has_checks(plan: &LogicalPlan) -> bool {
+    let is_check =
+        |it: &Expr| Ok(matches!(it, Expr::ScalarFunction(it) if it.name() == REQUIRE_HASH));
+    any_node(plan, |node| node.expressions().iter().any(|it| it.exists(is_check).unwrap_or(true)))
+}

@@ -121,6 +121,11 @@ impl Operators {
         })
     }
 
+    /// With its leaves.
+    pub fn plan(&self) -> &LogicalPlan {
+        &self.plan
+    }
+
     pub async fn execute(&self, mut call: Call) -> Result<Rows> {
         call.frugal |= rebundle_sql::skips_first_try(&self.session);
         let is_small =

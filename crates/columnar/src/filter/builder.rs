@@ -1,0 +1,140 @@
+//! Makes a file's filter from its rows.
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use foldhash::{HashMap, HashSet};
+use rebundle_model::BlockRange;
+use rebundle_model::table::SourceFile;
+
+use super::keys::Kind;
+use super::{Directory, PAGE_STARTS, name, seal, to_bytes};
+use crate::read::page_starts;
+use crate::types::scan_type;
+use crate::{Error, Footer, Input, Scan, ScanOptions};
+
+/// Of one column in one row group. With more it would match most lists, and cost too much to fetch.
+const MAX_KEYS: usize = 1 << 18;
+
+pub struct FilterBuilder {
+    name: u128,
+    columns: SchemaRef,
+    /// For each column, the keys of the open row group, unless they cannot be told.
+    open: Vec<(Kind, Option<HashSet<u32>>)>,
+    /// The rows and blocks of the row groups that are left, the open one last.
+    left: Vec<(usize, BlockRange)>,
+    /// By row group, each leaf's.
+    page_starts: HashMap<usize, Vec<(usize, Vec<u32>)>>,
+    directory: Vec<Directory>,
+    sections: Vec<u32>,
+}
+
+impl FilterBuilder {
+    /// Whether a table with this column gains by filters.
+    pub fn takes(column: &Field) -> bool {
+        Kind::of(column).is_some()
+    }
+
+    /// Takes the footer with the file's projection. The bytes of `reversed` columns are not those that SQL sees.
+    pub fn new(
+        file: &SourceFile,
+        footer: &Footer,
+        block_column: &str,
+        reversed: &[String],
+    ) -> Self {
+        let fields = footer.schema().fields().iter().filter(|it| !reversed.contains(it.name()));
+        let fields = fields.map(|it| Field::new(it.name(), scan_type(it.data_type()), true));
+        let (open, fields): (_, Vec<_>) =
+            fields.filter_map(|it| Some(((Kind::of(&it)?, Some(HashSet::default())), it))).unzip();
+        let groups = footer.metadata().row_groups().iter().enumerate().rev();
+        let blocks = |at| footer.group_bounds(at, block_column).unwrap_or(file.blocks);
+        let mut builder = Self {
+            name: name(file),
+            columns: Arc::new(Schema::new(fields)),
+            open,
+            left: groups.map(|(at, it)| (it.num_rows() as usize, blocks(at))).collect(),
+            page_starts: HashMap::default(),
+            directory: Vec::new(),
+            sections: Vec::new(),
+        };
+        builder.close_full_groups();
+        builder
+    }
+
+    /// Reads its columns, and the pages of any large row group.
+    pub async fn read(
+        input: Input,
+        block_column: &str,
+        reversed: &[String],
+    ) -> Result<Vec<u8>, Error> {
+        let SourceFile { key, bytes, etag, origin, .. } = &input.file;
+        let footer = Footer::read(&input.store, key, *bytes, etag).await?;
+        let footer = footer.project(key, origin.projection.as_deref())?;
+        let (mut builder, key) =
+            (Self::new(&input.file, &footer, block_column, reversed), key.clone());
+        for group in 0..footer.metadata().num_row_groups() {
+            builder.page_starts.insert(group, page_starts::find(&input, &footer, group).await?);
+        }
+        let mut scan = Scan::start(vec![input], ScanOptions::new(Arc::clone(&builder.columns)));
+        while let Some(read) = scan.next().await? {
+            builder.add(&read.batch);
+        }
+        builder
+            .finish()
+            .ok_or_else(|| Error::corrupt(&key, "it has fewer rows than its footer says"))
+    }
+
+    /// Takes every row of the file, in order. A column that `rows` lack, or have in another type, is left out.
+    pub fn add(&mut self, rows: &RecordBatch) {
+        let mut done = 0;
+        while let Some((wanted, _)) = self.left.last_mut().filter(|_| done < rows.num_rows()) {
+            let part = rows.slice(done, (*wanted).min(rows.num_rows() - done));
+            (*wanted, done) = (*wanted - part.num_rows(), done + part.num_rows());
+            for (field, (kind, keys)) in self.columns.fields().iter().zip(&mut self.open) {
+                let column = part.column_by_name(field.name());
+                let column = column.filter(|it| it.data_type() == field.data_type());
+                *keys = keys.take().zip(column).and_then(|(mut keys, column)| {
+                    let values = match column.as_string_view_opt() {
+                        Some(text) => text.clone().to_binary_view(),
+                        None => column.as_binary_view().clone(),
+                    };
+                    let add = |value| kind.key(value).map(|key| keys.extend(key));
+                    values.iter().flatten().try_for_each(add).ok()?;
+                    (keys.len() <= MAX_KEYS).then_some(keys)
+                });
+            }
+            self.close_full_groups();
+        }
+    }
+
+    fn close_full_groups(&mut self) {
+        while let Some((_, BlockRange { start, end })) = self.left.pop_if(|it| it.0 == 0) {
+            let mut section = Vec::new();
+            for (kind, keys) in &mut self.open {
+                let Some(keys) = keys.replace(HashSet::default()) else { continue };
+                let mut keys = Vec::from_iter(keys);
+                keys.sort_unstable();
+                section.extend([kind.tag, keys.len() as u32].into_iter().chain(keys));
+            }
+            for (leaf, words) in self.page_starts.remove(&self.directory.len()).unwrap_or_default()
+            {
+                section.extend(
+                    [PAGE_STARTS + leaf as u32, words.len() as u32].into_iter().chain(words),
+                );
+            }
+            section.push(seal(&section, self.name, self.directory.len()));
+            let [a, b, c, d] = [start >> 32, start, end >> 32, end].map(|it| it as u32);
+            self.directory.push([a, b, c, d, section.len() as u32]);
+            self.sections.extend(section);
+        }
+    }
+
+    /// None if it has missed rows.
+    pub fn finish(self) -> Option<Vec<u8>> {
+        let mut words = [&[self.directory.len() as u32], self.directory.as_flattened()].concat();
+        words.push(seal(&words, self.name, usize::MAX));
+        words.extend(self.sections);
+        self.left.is_empty().then(|| to_bytes(&words))
+    }
+}

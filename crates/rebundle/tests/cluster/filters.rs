@@ -1,0 +1,92 @@
+//! Imported files get filters in the background, which follow the import's versions.
+
+use rebundle_model::api::nodes::Role;
+use rebundle_testkit::{Cluster, eventually};
+
+use crate::imports::write_query;
+
+/// A file of over 1 MiB for each bundle. One row in a hundred is of its contract.
+fn export(cluster: &Cluster, folder: &str, contracts: [char; 2]) {
+    for (start, contract) in [0, 1000].into_iter().zip(contracts) {
+        let query = format!(
+            "select {start} + i / 40 as block_number, i as n, sha256(i::text) as data, \
+             '0x' || repeat(case when i % 100 = 0 then '{contract}' else 'f' end, 40) as address \
+             from range(40000) r(i) order by i"
+        );
+        write_query(cluster, &format!("{folder}/x__{start}_to_{}", start + 999), &query);
+    }
+}
+
+fn until_filtered(cluster: &Cluster, files: f64) {
+    eventually("the files have filters", || {
+        let found = cluster.metric(Role::Catalog, "rebundle_catalog_filtered_files");
+        (found == files).then_some(()).ok_or(found)
+    });
+}
+
+/// The bundles that have rows of contract `a`, and the bytes that were read to find them.
+fn find(cluster: &Cluster, run: &str) -> (Vec<i64>, u64) {
+    let test = format!("address = '0x{}'", "a".repeat(40));
+    cluster.write("f.sql", format!("select block_number, n, data from logs where {test}"));
+    cluster.ok(&format!("run f.sql --into {run} --id {run}"));
+    let mut bundles = Vec::from_iter(cluster.numbers(run).iter().map(|it| it.0 / 1000));
+    bundles.dedup();
+    (bundles, cluster.status(run).work.bytes_read)
+}
+
+#[test]
+fn a_join_skips_the_files_that_lack_a_factorys_pairs_until_it_gains_one_of_theirs() {
+    let cluster = Cluster::start("");
+    export(&cluster, "logs", ['a', 'b']);
+    let file = std::fs::metadata(cluster.path("logs/x__0_to_999.parquet")).unwrap().len();
+    let import_pairs = |own: &str, options: &str| {
+        let query = format!(
+            "select '0x' || repeat(c, 40) as pair, strpos('{own}', c) > 0 as is_own \
+             from (values ('a'), ('b'), ('c'), ('f')) v(c)"
+        );
+        write_query(&cluster, &format!("{own}/pairs"), &query);
+        cluster.ok(&format!("import pairs {own} --lookup {options}"));
+    };
+    cluster.ok("import logs logs");
+    import_pairs("ac", "");
+    until_filtered(&cluster, 2.0);
+    let own = "(select pair from pairs where is_own)";
+    let functions = [
+        ("joined", "join pairs on pair = address where is_own".to_owned(), [400, 800]),
+        ("among", format!("where address in {own}"), [400, 800]),
+        ("others", format!("where address not in {own} and n % 50 = 0"), [1200, 800]),
+        ("outer_joined", format!("left join {own} on pair = address where n % 50 = 0"), [1600; 2]),
+    ];
+    for (name, rest, rows) in &functions {
+        cluster.write("f.sql", format!("select block_number, n, data from logs {rest}"));
+        cluster.ok(&format!("run f.sql --into {name} --id {name}"));
+        assert_eq!(cluster.numbers(name).len(), rows[0], "{name}");
+        assert_eq!(cluster.status(name).work.bytes_read < file * 3 / 2, rows[0] == 400, "{name}");
+    }
+    import_pairs("abc", "--replace");
+    for (name, _, rows) in &functions {
+        cluster.ok(&format!("refresh {name} --allow-shrink"));
+        assert_eq!(cluster.numbers(name).len(), rows[1], "{name}");
+    }
+}
+
+#[test]
+fn a_run_skips_the_files_that_lack_its_contract_through_versions_and_restarts() {
+    let mut cluster = Cluster::start("");
+    export(&cluster, "first", ['a', 'b']);
+    export(&cluster, "second", ['b', 'a']);
+    cluster.ok("import logs first");
+    until_filtered(&cluster, 2.0);
+    let file = std::fs::metadata(cluster.path("first/x__0_to_999.parquet")).unwrap().len();
+    let (bundles, read) = find(&cluster, "one");
+    assert!(bundles == [0] && read < file * 3 / 2, "{bundles:?} {read}");
+
+    // Whether or not the new files have theirs yet, the old ones say nothing of them.
+    cluster.ok("import logs second --replace");
+    assert_eq!(find(&cluster, "two").0, [1]);
+    cluster.kill();
+    cluster.up("");
+    until_filtered(&cluster, 2.0);
+    let (bundles, read) = find(&cluster, "three");
+    assert!(bundles == [1] && read < file * 3 / 2, "{bundles:?} {read}");
+}
