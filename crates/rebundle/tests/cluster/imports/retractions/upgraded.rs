@@ -62,7 +62,12 @@ fn a_join_that_was_replayed_before_the_upgrade_shortens_with_either_source() {
 fn forget_witnesses(cluster: &Cluster) {
     edit_state(cluster, Role::Catalog, async |state| {
         let keys = state.scan("witnessed/").await.unwrap().into_iter().map(|it| it.0);
-        keys.chain(["migration/witnesses".into()]).map(Change::delete).collect()
+        let stamps = state.scan("in/").await.unwrap().into_iter();
+        let stamps = stamps.filter(|it| it.0.contains("/stamps/")).map(|(key, record)| {
+            let record = String::from_utf8(record).unwrap().replace("complete", "vouched");
+            Change { key, value: Some(record.into()) }
+        });
+        keys.chain(["migration/witnesses".into()]).map(Change::delete).chain(stamps).collect()
     });
 }
 
