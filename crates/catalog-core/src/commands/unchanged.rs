@@ -21,6 +21,8 @@ use crate::state::txn::Txn;
 use crate::state::{keys, load};
 use crate::{Result, Sabotaged};
 
+const SPARSE_BUNDLES_PER_PAGE: u64 = 16 * BUNDLES_PER_SCAN;
+
 pub const GONE: &str = "the bundle no longer has the rows that this job would have kept";
 
 /// One key serves every table, so that two tables can be compared.
@@ -46,25 +48,28 @@ pub fn page(txn: &Txn, id: &RunId, from: BundleId) -> Result<DigestPage> {
         run.bundles.intersection(&BundleSet::covering([blocks]))
     };
     let Some(first) = onwards(from).iter().next() else { return Ok(DigestPage::default()) };
-    let rest = onwards(BundleId(first.0 + lowered(BUNDLES_PER_SCAN)));
+    // Empty bundles take no room in a page.
+    let is_sparse = table.totals.files <= lowered(BUNDLES_PER_SCAN);
+    let span = lowered(if is_sparse { SPARSE_BUNDLES_PER_PAGE } else { BUNDLES_PER_SCAN });
+    let rest = onwards(BundleId(first.0 + span));
     let wanted = onwards(first).difference(&rest);
     let end = BundleId(wanted.iter().next_back().unwrap_or(first).0 + 1);
     let (size, table) = (table.totals.bundles.min(end.0 - first.0), table.id);
     // A page is only advice, so nothing outdates it.
-    let bundles = long_read(txn, size, ("digests", id, first), move |records| {
-        let held = records
-            .all(keys::partitions(table, first..end))?
-            .into_iter()
-            .filter(|it| it.version <= newest);
-        let digests = held.filter(|it| wanted.contains(it.job.bundle)).filter_map(|held| {
-            let content = held.content?;
-            Some((held.job.bundle, HeldRows { digest: content.digest()?, bytes: content.bytes() }))
-        });
-        Ok(digests.collect())
+    let (bundles, empty) = long_read(txn, size, ("digests", id, first), move |records| {
+        let (mut bundles, mut empty) = (Vec::new(), Vec::new());
+        keys::partitions(table, first..end).for_each(records, |held| {
+            let bundle = held.job.bundle;
+            let content =
+                held.content.filter(|_| held.version <= newest && wanted.contains(bundle));
+            match content.and_then(|it| Some(HeldRows { digest: it.digest()?, bytes: it.bytes() }))
+            {
+                Some(HeldRows::NONE) => empty.push(bundle),
+                rows => bundles.extend(rows.map(|it| (bundle, it))),
+            }
+        })?;
+        Ok((bundles, BundleSet::from_iter(empty)))
     })?;
-    let (empty, bundles) = Vec::<(BundleId, HeldRows)>::into_iter(bundles)
-        .partition::<Vec<_>, _>(|it| it.1 == HeldRows::NONE);
-    let empty = empty.into_iter().map(|it| it.0).collect();
     Ok(DigestPage { bundles, empty, next: rest.iter().next() })
 }
 

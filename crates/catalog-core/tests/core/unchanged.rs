@@ -155,19 +155,23 @@ fn equal_rows_make_nothing_stale_whether_kept_rewritten_or_put_back() {
 
 #[test]
 fn digests_come_in_pages_of_the_runs_own_bundles() {
-    let mut catalog = Harness::new();
-    catalog.open("first", "swaps", 0..10_000);
-    for job in ["first.0.0", "first.1000.0", "first.9999000.0"] {
-        let commit = catalog.stage_digested(job, 5);
-        assert_eq!(catalog.commit(&commit), committed(5));
+    // A page spans more bundles of a table with few files.
+    for (files, last) in [(8200, 9999), (2, 139_999)] {
+        let mut catalog = Harness::new();
+        catalog.open("first", "swaps", 0..last + 1);
+        catalog.commit_each("first", &Vec::from_iter(2..files), Some(1));
+        for bundle in [0, 1, last] {
+            let commit = catalog.stage_digested(&format!("first.{}.0", bundle * 1000), 5);
+            assert_eq!(catalog.commit(&commit), committed(5));
+        }
+        catalog.open("again", "swaps", 1..last + 1);
+        let (mut from, mut pages) = (Some(BundleId(0)), Vec::new());
+        while let Some(start) = from {
+            let answer = catalog.call(Call::Digests { run: id("again"), from: start });
+            let Ok(CallAnswer::Digests(page)) = answer else { panic!("{answer:?}") };
+            pages.push(Vec::from_iter(page.bundles.iter().map(|(at, held)| (at.0, held.digest))));
+            from = page.next;
+        }
+        assert_eq!(pages, [[(1, digest(5))], [(last, digest(5))]]);
     }
-    catalog.open("again", "swaps", 1..10_000);
-    let (mut from, mut pages) = (Some(BundleId(0)), Vec::new());
-    while let Some(start) = from {
-        let answer = catalog.call(Call::Digests { run: id("again"), from: start });
-        let Ok(CallAnswer::Digests(page)) = answer else { panic!("{answer:?}") };
-        pages.push(Vec::from_iter(page.bundles.iter().map(|(at, held)| (at.0, held.digest))));
-        from = page.next;
-    }
-    assert_eq!(pages, [[(1, digest(5))], [(9999, digest(5))]]);
 }

@@ -112,8 +112,7 @@ impl Paged for Step {
             StepKind::Swap { bundle, replaced: Some(held) } => {
                 held.numbers().map(|[version, ..]| [self.at.0, bundle.0, version])
             }
-            StepKind::Columns | StepKind::Import => Some([self.at.0, 0, 0]),
-            StepKind::Repair { .. } => None,
+            StepKind::Repair { .. } | StepKind::Columns | StepKind::Import => None,
         }
     }
 
