@@ -11,6 +11,7 @@ from .shapes import (
     Apply,
     ApplyOptions,
     DeclareOptions,
+    DecodeOptions,
     Dialect,
     Diff,
     DryModel,
@@ -108,6 +109,12 @@ class Cluster:
         """Checks a project and says what `apply` might compute, changing nothing."""
         return cast(list[DryModel], self._call("apply", project, dry_run=True, **options)["tables"])
 
+    def decode(
+        self, *abis: StrPath, out: StrPath, **options: Unpack[DecodeOptions]
+    ) -> dict[str, list[str]]:
+        """Writes a project's models for these ABIs. Says which were `written` or `kept`."""
+        return cast(dict[str, list[str]], self._call("decode", *abis, out=out, **options))
+
     def publish_stage(self, stage: str, *, allow_shrink: bool = False) -> None:
         """Catches a stage up, and switches all of its tables in one commit. Safe to repeat."""
         self._call("publish", stage=stage, allow_shrink=allow_shrink)
@@ -129,7 +136,10 @@ class Cluster:
         return cast(list[StaleRange], self._call("stale", table))
 
     def import_table(self, name: str, location: StrPath, **options: Unpack[ImportOptions]) -> Table:
-        """Registers a file, a folder or an `s3://` prefix as a source."""
+        """Registers a file, a folder or an `s3://` prefix as a source.
+
+        With `follow` it goes on, and ends only by raising.
+        """
         return cast(Table, self._call("import", name, location, **options))
 
     def declare(self, name: str, **options: Unpack[DeclareOptions]) -> dict[str, Any]:

@@ -51,6 +51,9 @@ class ImportOptions(TypedDict, total=False):
     raw_bytes: str | Sequence[str]
     types: Mapping[str, Literal["text", "number", "mdy", "dmy"]]
     partition_zone: str
+    follow: bool
+    every: Duration
+    refresh: bool
 
 
 class DeclareOptions(TypedDict, total=False):
@@ -89,6 +92,17 @@ class ApplyOptions(TypedDict, total=False):
     allow_shrink: bool
     detach: bool
     give_up_after: Duration
+
+
+class DecodeOptions(TypedDict, total=False):
+    """The flags of `rebundle decode`."""
+
+    address: str | Sequence[str]
+    children_of: str
+    logs: str
+    traces: str
+    transactions: str
+    blocks: str
 
 
 class Counts(TypedDict):

@@ -28,6 +28,8 @@ pub struct Item {
     pub name: String,
     /// In Solidity's syntax, or why it has none.
     pub signature: Result<String, String>,
+    /// What a function of a JSON file returns, in parentheses.
+    pub outputs: Option<String>,
 }
 
 pub fn read(text: &str) -> Result<Vec<Item>, String> {
@@ -89,6 +91,7 @@ impl<'de> Visitor<'de> for Items {
                 "type" => entry.kind = map.next_value()?,
                 "name" => entry.name = map.next_value()?,
                 "inputs" => entry.inputs = map.next_value()?,
+                "outputs" => entry.outputs = map.next_value()?,
                 "anonymous" => entry.anonymous = map.next_value()?,
                 _ => search.next_value(&key, &mut map)?,
             }
@@ -184,6 +187,8 @@ struct Entry {
     kind: Option<String>,
     name: Option<String>,
     inputs: Option<Vec<Input>>,
+    /// Only `decode` reads them, so they refuse no file.
+    outputs: Value,
     anonymous: Option<bool>,
 }
 
@@ -198,7 +203,12 @@ impl Entry {
             Some(other) if OTHER_ITEMS.contains(&other) => return Ok(None),
             Some(other) => {
                 let signature = Err(format!("its type is `{other:.80}`, not event or function"));
-                return Ok(self.name.map(|name| Item { kind: None, name, signature }));
+                return Ok(self.name.map(|name| Item {
+                    kind: None,
+                    name,
+                    signature,
+                    outputs: None,
+                }));
             }
         };
         let name = self.name.ok_or("an event or function has no name")?;
@@ -206,7 +216,9 @@ impl Entry {
         let anonymous = kind == Kind::Event && self.anonymous == Some(true);
         let signature =
             inputs.map(|it| format!("{name}{it}{}", if anonymous { " anonymous" } else { "" }));
-        Ok(Some(Item { kind: Some(kind), name, signature }))
+        let outputs =
+            Vec::deserialize(self.outputs).ok().and_then(|it| parameters(&it, false).ok());
+        Ok(Some(Item { kind: Some(kind), name, signature, outputs }))
     }
 }
 

@@ -19,6 +19,7 @@ mod helpers;
 mod hex;
 mod integer;
 mod leaves;
+mod listing;
 mod mixed;
 mod near_ties;
 mod numbers;
@@ -48,6 +49,7 @@ use rebundle_model::Problem;
 
 pub use constants::{keep_wide_numbers, tokenize};
 pub use leaves::Leaves;
+pub use listing::{Listed, list};
 pub use planner::PICKING;
 pub use rewrite::can_overflow;
 pub use spelling::{CANONICAL_HEX, canonical as canonical_hex};

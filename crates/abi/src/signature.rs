@@ -68,6 +68,10 @@ impl Abis {
         })
     }
 
+    pub fn into_items(self) -> impl Iterator<Item = Item> {
+        self.0.into_values().flatten()
+    }
+
     fn named(&self, name: &str) -> Result<&[Item], Problem> {
         self.0.get(name).map(Vec::as_slice).ok_or_else(|| {
             Problem::invalid(format!("no ABI file is named `{name}`"))
@@ -88,10 +92,10 @@ fn head(signature: &str) -> &str {
     signature.split_once('(').map_or(signature, |(head, _)| head).trim()
 }
 
-struct Parsed {
-    decoder: Decoder,
+pub struct Parsed {
+    pub decoder: Decoder,
     /// All that tells it from another item of its name: its types, and which are indexed.
-    layout: String,
+    pub layout: String,
     /// As they were written, with their names.
     parameters: String,
 }
@@ -108,7 +112,7 @@ impl Parsed {
     }
 }
 
-fn parse(kind: Kind, text: &str) -> Result<Parsed, String> {
+pub fn parse(kind: Kind, text: &str) -> Result<Parsed, String> {
     if text.contains('.') {
         return Err(NAMED_TYPE.into());
     }

@@ -157,7 +157,7 @@ fn signature(text: &str) -> Result<Option<Item>, String> {
         _ => return Err(format!("`{text:.80}` is neither JSON nor a signature")),
     };
     let text = if kind == Some(Kind::Call) { up_to_parameters(text) } else { text };
-    Ok(Some(Item { kind, name: name.into(), signature: Ok(text.into()) }))
+    Ok(Some(Item { kind, name: name.into(), signature: Ok(text.into()), outputs: None }))
 }
 
 /// Of all that a file's types are written out to. A struct may hold itself, or double at each level.

@@ -43,7 +43,7 @@ pub use state::sabotage::Sabotage;
 pub use state::sabotage::Sabotaged;
 pub use state::store::Records;
 pub use state::{records, summaries, thresholds, writers};
-pub use views::{fates, read, refresh, repairs, tip};
+pub use views::{fates, hashes, read, refresh, repairs, tip};
 
 /// A refusal, or with [`ProblemKind::Unavailable`] a failure to read the records.
 pub type Result<T> = std::result::Result<T, Problem>;

@@ -6,13 +6,16 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::censuses::Stamps;
 use rebundle_catalog_core::chains::{Check, Memo, refuse_broken_links};
 use rebundle_catalog_core::records::{Table, TableKind};
-use rebundle_catalog_core::{Records, Result, block_hashes, read, refresh};
+use rebundle_catalog_core::{Records, Result, block_hashes, hashes, read, refresh};
 use rebundle_model::api::tables::{Import, ImportFlags};
-use rebundle_model::chains::{ChainChanges, ChainCheck, ChainQuestion, ChainsByBundle, Meeting};
+use rebundle_model::chains::{
+    ChainChanges, ChainCheck, ChainQuestion, ChainsByBundle, ImportHashes, MAX_BUNDLES_OF_HASHES,
+    Meeting,
+};
 use rebundle_model::connection::KeyPair;
 use rebundle_model::inspection::ReadChains;
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::{BlockSet, Problem, TableId, TableName};
+use rebundle_model::{BlockSet, BundleSet, Problem, TableId, TableName};
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller};
 
@@ -122,6 +125,24 @@ pub async fn refuse_forks(
         meetings.iter().try_for_each(|it| check.refuse_forks_of(it))
     });
     Ok(Json(checked.await?))
+}
+
+/// Show the fingerprints of the block hashes that an import has in some bundles, and has had retracted
+#[utoipa::path(post, path = "/api/v1/tables/{table}/hashes", request_body = BundleSet,
+    params(("table" = String, Path)),
+    responses((status = OK, body = ImportHashes), (status = "default", body = Problem)))]
+pub async fn of_import(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(name): Path<TableName>,
+    Json(bundles): Json<BundleSet>,
+) -> ApiResult<ImportHashes> {
+    caller.require_user()?;
+    if bundles.len() > MAX_BUNDLES_OF_HASHES {
+        Err(Problem::invalid(format!("ask for at most {MAX_BUNDLES_OF_HASHES} bundles at once")))?;
+    }
+    upgrade::wait_for_name(&shared, &name).await?;
+    Ok(Json(shared.read(move |records| hashes::of_import(records, &name, &bundles)).await?))
 }
 
 /// Passes whatever the edit itself will refuse for its names.

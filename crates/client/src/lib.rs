@@ -30,7 +30,7 @@ use rebundle_model::api::tables::{
 };
 use rebundle_model::api::undo::{Fate, Restored, Undone, fates_path};
 use rebundle_model::api::users::{NewUser, NewUserFlags, User, WebSession};
-use rebundle_model::chains::Meeting;
+use rebundle_model::chains::{ImportHashes, Meeting};
 use rebundle_model::connection::Connection;
 use rebundle_model::declarations::{Declarations, Declare};
 use rebundle_model::hash_keys::HashCheck;
@@ -38,7 +38,7 @@ use rebundle_model::inspection::FileFacts;
 use rebundle_model::schema::Column;
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::{
-    BlockRange, BundleId, JobId, ProblemKind, RunId, RunSeq, TableName, UserName,
+    BlockRange, BundleId, BundleSet, JobId, ProblemKind, RunId, RunSeq, TableName, UserName,
 };
 use reqwest::Method;
 use serde::de::DeserializeOwned;
@@ -277,6 +277,12 @@ impl Client {
         let (version, BlockRange { start, end }) = (pin.version.0, blocks);
         let path = format!("versions/{}/{version}?start={start}&end={end}", pin.id);
         self.catalog(Request::get(path)).await
+    }
+
+    /// Of at most [`rebundle_model::chains::MAX_BUNDLES_OF_HASHES`] bundles.
+    pub async fn hashes(&self, import: &TableName, bundles: &BundleSet) -> Result<ImportHashes> {
+        let request = Request::new(Method::POST, format!("tables/{import}/hashes"), Effect::Reads);
+        self.catalog(request.json(bundles).taking(SLOW)).await
     }
 
     pub async fn refuse_forks(&self, meetings: &[Meeting]) -> Result<()> {

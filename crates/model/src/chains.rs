@@ -148,6 +148,20 @@ impl BundleChains {
 
 pub type ChainsByBundle = BTreeMap<BundleId, BundleChains>;
 
+/// In one request for [`ImportHashes`].
+pub const MAX_BUNDLES_OF_HASHES: u64 = 100;
+
+/// The fingerprints of some blocks of an import, each after its block.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ImportHashes {
+    pub version: TableVersion,
+    #[schema(value_type = Vec<Vec<u64>>)]
+    pub present: Vec<(u64, Fingerprint)>,
+    /// Those that a reorg has taken, and that it does not have again.
+    #[schema(value_type = Vec<Vec<u64>>)]
+    pub retracted: Vec<(u64, Fingerprint)>,
+}
+
 /// Where two sets of a source's files part, in some blocks.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Divergence {

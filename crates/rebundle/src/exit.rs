@@ -120,6 +120,10 @@ pub fn without_halting(error: anyhow::Error) -> anyhow::Error {
     error.downcast().map_or_else(|other| other, |Halt(problem)| problem.into())
 }
 
+pub fn code_of(error: &anyhow::Error) -> Code {
+    error.chain().find_map(Exit::of).map_or(Code::Failed, |it| it.code)
+}
+
 pub fn report(result: anyhow::Result<()>) -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
     let message = format!("{error:#}");

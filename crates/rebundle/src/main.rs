@@ -18,8 +18,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use rebundle_model::{JobId, RunId, TableName};
 
 use commands::{
-    apply, cluster, declare, files, query, refresh, runs, setup, stages, submit, tables, tokens,
-    users,
+    apply, cluster, declare, decode, files, query, refresh, runs, setup, stages, submit, tables,
+    tokens, users,
 };
 use global::Global;
 
@@ -65,6 +65,8 @@ enum Command {
     Run(submit::RunArgs),
     /// Run the new and changed models of a project's folder, and refresh the others
     Apply(apply::ApplyArgs),
+    /// Write a project's models for the events and functions of an ABI
+    Decode(decode::DecodeArgs),
     /// Show a run's state, counts and errors
     Status(runs::StatusArgs),
     /// Follow a run to its end, and exit as `run` would
@@ -206,6 +208,7 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
 
         Command::Run(args) => submit::run(global, args).await,
         Command::Apply(args) => apply::apply(global, args).await,
+        Command::Decode(args) => decode::decode(global, args),
         Command::Status(args) => runs::status(global, args).await,
         Command::Wait(args) => runs::wait(global, args).await,
         Command::Cancel { run } => runs::cancel(global, &run).await,

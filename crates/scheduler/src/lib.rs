@@ -14,6 +14,7 @@ mod refreshes;
 mod runs;
 mod server;
 mod submit;
+mod table_metrics;
 mod web;
 
 pub use server::{Args, BindChecks, run};

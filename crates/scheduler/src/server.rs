@@ -68,6 +68,11 @@ pub async fn run(args: Args, bind_checks: BindChecks) -> anyhow::Result<()> {
         Refreshes::recover(core.clone(), state.clone(), runs.clone(), submitter.clone());
     let refreshes = refreshes.await.map_err(|error| state.explain(error))?;
     tokio::spawn(metrics::keep_current(node.clone(), core.clone()));
+    tokio::spawn(crate::table_metrics::keep_current(
+        node.clone(),
+        state.clone(),
+        submitter.clone(),
+    ));
     let app = Arc::new(App {
         bind_checks,
         core: core.clone(),

@@ -14,6 +14,7 @@ pub mod digits;
 pub mod draft;
 pub mod earlier_rows;
 pub mod examine;
+pub mod file_hashes;
 mod identity;
 pub mod kept_rows;
 pub mod known;

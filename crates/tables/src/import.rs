@@ -9,6 +9,7 @@ mod csv;
 mod cut;
 mod destination;
 mod find;
+mod follow;
 mod lakes;
 mod overlap;
 mod snapshot;
@@ -36,6 +37,7 @@ use serde::Serialize;
 use self::ahead::Ahead;
 use self::cut::Cut;
 pub use self::destination::{Destination, Place};
+pub use self::follow::{Follower, Look};
 use self::overlap::Source;
 use crate::steps::{Progress, concurrently};
 
@@ -58,6 +60,15 @@ pub struct ImportOptions {
     /// That of a Delta table's partition times, where its files name none.
     pub partition_zone: Option<String>,
     pub draft: DraftOptions,
+    pub choice: Option<Choice>,
+}
+
+/// The files that a follower has chosen among those that are there.
+#[derive(Clone, Debug)]
+pub struct Choice {
+    names: BTreeSet<String>,
+    /// The tables' revision, from before it looked at the source.
+    revision: u64,
 }
 
 /// The table, and what its [`Draft`] said.
@@ -213,6 +224,7 @@ async fn attempt(
     (cut, refused): (&mut Option<Cut>, Option<&Problem>),
     progress: &dyn Progress,
 ) -> anyhow::Result<Imported> {
+    let revision = options.choice.as_ref().map_or(revision, |it| it.revision);
     let tip = tip_from.and_then(|from| Some((from, previous.clone()?)));
     let keys = previous.iter().flat_map(|it| &it.listing.files).map(|it| &it.key);
     let listed = &keys.filter(|it| UploadKey::parse(it).is_some()).cloned().collect();

@@ -9,7 +9,7 @@ mod verify;
 use rebundle_sources::{steps, stores};
 
 pub use export::{Exported, export};
-pub use import::{Destination, ImportOptions, Imported, Place, import};
+pub use import::{Destination, Follower, ImportOptions, Imported, Look, Place, import};
 pub use query::{Answer, Preview, query};
 pub use steps::Progress;
 pub use type_names::type_name;

@@ -1,6 +1,7 @@
 //! Answers for users, each from one snapshot.
 
 pub mod fates;
+pub mod hashes;
 pub mod read;
 pub mod refresh;
 pub mod repairs;

@@ -1,7 +1,7 @@
 //! What is stale, for users, and the plans that the scheduler's refreshes follow.
 
 use axum::extract::State;
-use rebundle_catalog_core::{Command, refresh};
+use rebundle_catalog_core::{Command, coverage, read, refresh};
 use rebundle_model::api::lineage::Lineage;
 use rebundle_model::api::refresh::{StaleQuery, StaleRange};
 use rebundle_model::refresh::{Amendment, PlanQuestion, RefreshPlan};
@@ -32,6 +32,23 @@ pub async fn lineage(State(shared): State<Shared>, caller: Caller) -> ApiResult<
     let mut all = answer(&shared, &caller, |records| refresh::lineage(records, now().wall)).await?;
     all.0.iter_mut().for_each(|it| it.is_writable = caller.may_write(&it.table));
     Ok(all)
+}
+
+/// For the scheduler's metrics. A table without blocks has 0.
+pub async fn ends(
+    State(shared): State<Shared>,
+    caller: Caller,
+) -> ApiResult<Vec<(TableName, u64)>> {
+    caller.require_scheduler()?;
+    let ends = shared.read(|records| {
+        let each = read::tables(records)?.into_iter().map(|it| {
+            let end =
+                if it.pin().is_lookup() { 0 } else { coverage::of(records, &it)?.known.end() };
+            Ok((it.name, end))
+        });
+        each.collect()
+    });
+    Ok(Json(ends.await?))
 }
 
 pub async fn plan(

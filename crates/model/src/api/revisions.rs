@@ -31,6 +31,9 @@ pub enum Collection {
     Faults,
 }
 
+/// How the refusal of an edit with an old revision ends.
+pub const CHANGED_MEANWHILE: &str = "changed in the meantime";
+
 impl Collection {
     /// The request that reads its revision.
     pub fn source(self) -> String {
@@ -38,7 +41,7 @@ impl Collection {
     }
 
     pub fn changed_meanwhile(self, subject: impl Display) -> Problem {
-        Problem::conflict(format!("{subject} changed in the meantime")).hint(format!(
+        Problem::conflict(format!("{subject} {CHANGED_MEANWHILE}")).hint(format!(
             "look again, and repeat this if you still want it; over HTTP, with the `revision` that \
              `{}` shows now",
             self.source()

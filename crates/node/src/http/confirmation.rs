@@ -29,7 +29,7 @@ fn confirms_a_change(request: &Request) -> bool {
         | (
             _,
             ["dry-run" | "dry-refresh" | "dry-apply" | "forks" | "pins"]
-            | ["tables", _, "draft" | "mend-metadata" | "verify"],
+            | ["tables", _, "draft" | "hashes" | "mend-metadata" | "verify"],
         ) => false,
         // These free a full bucket, or let go of a table that is to be dropped.
         (_, ["gc"] | ["runs" | "refreshes", _, "cancel" | "close"])

@@ -45,6 +45,7 @@ pub const STANDINGS_PATH: &str = "/link/v1/standings";
 pub const PLACES_PATH: &str = "/link/v1/places";
 pub const PLACINGS_PATH: &str = "/link/v1/placings";
 pub const STAGES_PATH: &str = "/link/v1/stages";
+pub const TABLE_ENDS_PATH: &str = "/link/v1/table-ends";
 pub const SEATS_PATH: &str = "/link/v1/seats";
 pub const REFRESHES_PATH: &str = "/link/v1/refreshes";
 pub const AMENDMENTS_PATH: &str = "/link/v1/amendments";

@@ -13,6 +13,7 @@ use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{BlockRange, BundleSet, Problem, TableName, list_ranges};
 use rebundle_tables::{Damage, ImportOptions, Progress, Verified};
 
+use super::following::{self, FollowingArgs};
 use super::waiting::on_workers;
 use crate::blocks::{parse_block, parse_bounds};
 use crate::exit::{Code, Exit, unless_interrupted};
@@ -26,6 +27,7 @@ Examples:
   rebundle import logs s3://chains/ethereum/logs --block-column block_num
   rebundle import logs ./today --append
   rebundle import logs ./fork --from-block 18000123
+  rebundle import logs s3://chains/ethereum/logs --follow --refresh
   rebundle import tokens tokens.csv --lookup
   rebundle import prices prices.csv --lookup --types day=mdy,usd=number
 
@@ -86,6 +88,8 @@ pub struct ImportArgs {
     /// The time zone in which a Delta table's partitions were written, such as UTC or Europe/Paris
     #[arg(long, value_name = "ZONE", allow_hyphen_values = true)]
     partition_zone: Option<String>,
+    #[command(flatten)]
+    following: FollowingArgs,
 }
 
 #[derive(clap::Args)]
@@ -195,7 +199,10 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         ..Default::default()
     };
     let (types, partition_zone) = (args.types.into_iter().flatten().collect(), args.partition_zone);
-    let options = ImportOptions { location, only, types, partition_zone, draft };
+    let options = ImportOptions { location, only, types, partition_zone, draft, choice: None };
+    if args.following.follow {
+        return following::follow(global, name, options, args.following).await;
+    }
     let client = global.client()?.with_live_store().await?;
     let imported =
         on_workers(&client, rebundle_tables::import(&client, &name, &options, &Bar::new())).await?;

@@ -1,11 +1,13 @@
-//! The users' commands. All but [`setup`] and [`tokens`] talk to a running cluster.
+//! The users' commands. All but [`decode`], [`setup`] and [`tokens`] talk to a running cluster.
 
 pub mod apply;
 pub mod cluster;
 pub mod declare;
+pub mod decode;
 mod diff;
 pub mod files;
 pub mod follow;
+mod following;
 pub mod query;
 pub mod refresh;
 pub mod runs;

@@ -1,5 +1,6 @@
 //! Reads a project: a folder in which `dex/trades.sql` makes `dex.trades`.
 
+pub mod decoding;
 mod header;
 
 use std::path::Path;
@@ -47,4 +48,8 @@ fn table_of(file: &Path, namespace: Option<&str>) -> Result<TableName, Problem> 
         (Some(folder), None) => TableName::new(&folder, &name),
         (None, _) => TableName::new(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE), &name),
     }
+}
+
+pub fn checksum(text: &str) -> u32 {
+    crc32fast::hash(text.as_bytes())
 }

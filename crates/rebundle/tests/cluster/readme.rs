@@ -91,6 +91,7 @@ fn the_example_project_works_as_printed() {
     assert!(counted() < 76_065 - empty);
     follow(undo);
     assert_eq!(counted(), 76_065 - empty);
+    assert_eq!(count("select count(*) as n from erc20.erc20_evt_transfer"), 76_065);
     up.expect("the page starts a cluster").stop(Signal::TERM).exits(0);
 }
 

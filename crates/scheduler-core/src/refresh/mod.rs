@@ -14,6 +14,7 @@ mod captured_names;
 mod flow;
 mod handover;
 mod origins;
+pub mod outcomes;
 mod pass;
 pub mod project;
 mod rebinding;
@@ -173,6 +174,8 @@ impl Refresh {
         match self.is_over() {
             true => self
                 .forget_functions()
+                // A stage takes production for fresh, whatever it is.
+                .chain(outcomes::save(&self.status).filter(|_| self.stage().is_none()))
                 .chain([Change::delete(unfinished), stored::put(ended, self)])
                 .collect(),
             false => vec![stored::put(unfinished, self)],

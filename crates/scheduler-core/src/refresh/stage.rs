@@ -88,7 +88,9 @@ impl Refresh {
         if !lasts(&problem) {
             return Err(problem);
         }
-        self.status.error = Some(problem);
+        if !self.status.state.has_ended() {
+            self.status.error = Some(problem);
+        }
         Ok(())
     }
 

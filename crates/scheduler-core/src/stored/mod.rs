@@ -51,6 +51,7 @@ pub(crate) use self::run::{
 use crate::job::{Job, Stage};
 use crate::jobs::Jobs;
 use crate::refresh::Refresh;
+use crate::refresh::outcomes::Outcome;
 
 pub const LIVE: &str = "live/";
 pub(crate) const CLOSED: &str = "closed/";
@@ -74,6 +75,7 @@ stored_records![
     LogRecord,
     HotBundlesRecord,
     Refresh,
+    Outcome,
     FunctionRun,
     WorkerId,
     u64

@@ -17,8 +17,8 @@ use rebundle_sources::names::is_hidden;
 use reqwest::Url;
 use walkdir::WalkDir;
 
-use super::ImportOptions;
 use super::wanted::{Naming, Wanted, is_named_parquet};
+use super::{Choice, ImportOptions};
 use crate::steps::concurrently;
 use crate::stores::{Buckets, store_problem};
 
@@ -42,6 +42,13 @@ pub async fn find(
         found.extend(more_csv(&found, all).await?);
         if options.only.is_none() {
             refuse_odd_names(&found).await?;
+        }
+    }
+    if let Some(Choice { names, .. }) = &options.choice {
+        found.retain(|it| names.contains(&it.name));
+        // With `--from-block`, no file would mean a retraction.
+        if found.len() < names.len() {
+            return Err(Problem::unavailable(format!("a file has gone from {location}")).into());
         }
     }
     let only_retracts = options.draft.flags.from_block.is_some()
@@ -71,6 +78,18 @@ pub async fn find(
         return Err(Problem::invalid(message).hint(hint).into());
     }
     found.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(found)
+}
+
+/// Those that a follower may choose among. There may be none yet.
+pub async fn all_there(
+    access: &dyn Buckets,
+    options: &ImportOptions,
+) -> anyhow::Result<Vec<Found>> {
+    let found =
+        at_location(access, &options.location, &Wanted::new(options.only.as_deref(), false)?)
+            .await?;
+    super::lakes::refuse(&found, options.only.as_deref()).await?;
     Ok(found)
 }
 

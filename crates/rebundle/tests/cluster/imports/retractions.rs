@@ -1,6 +1,7 @@
 //! `import --from-block`, and the targets that follow it.
 
 mod earlier_rows;
+mod following;
 mod groups;
 mod joins;
 mod losses;

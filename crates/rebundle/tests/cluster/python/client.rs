@@ -273,6 +273,8 @@ assert cluster.apply('p', param={'by': 2}, stage='pr', diff=True)['tables'][0]['
 cluster.publish_stage('pr')
 assert [it['state'] for it in cluster.stages()] == ['published']
 cluster.restore_stage('pr')
-assert cluster.drop_stage('pr')['tables'] == ['a']";
+assert cluster.drop_stage('pr')['tables'] == ['a']
+json.dump(['event Paused()'], open('x.json', 'w'))
+assert cluster.decode('x.json', out='p', blocks='blocks')['written'] == ['p/x_evt_paused.sql']";
     passes(&cluster, script);
 }

@@ -260,6 +260,11 @@ impl Submitter {
         Ok(())
     }
 
+    /// The block after the last that each table has.
+    pub async fn ends_of_tables(&self) -> Result<Vec<(TableName, u64)>, Problem> {
+        self.targets.ask(rebundle_node::link::TABLE_ENDS_PATH, &()).await
+    }
+
     pub async fn require_places(&self, places: &Places) -> Result<(), Problem> {
         self.targets.ask(PLACES_PATH, places).await
     }

@@ -1,0 +1,54 @@
+//! The hashes that an import has for its blocks, and those that reorgs have taken from it.
+
+use itertools::Itertools;
+use rebundle_model::chains::{Fingerprint, ImportHashes};
+use rebundle_model::{BundleSet, TableId, TableName};
+
+use crate::state::censuses::Stamps;
+use crate::state::retractions::Retractions;
+use crate::state::store::Typed;
+use crate::state::{keys, load};
+use crate::{Records, Result};
+
+/// In these `bundles`.
+pub fn of_import(
+    records: &dyn Records,
+    name: &TableName,
+    bundles: &BundleSet,
+) -> Result<ImportHashes> {
+    let table = load::table(records, name)?;
+    let present = stamped(
+        records,
+        table.id,
+        &Stamps::load(records, table.id, table.version)?.within(bundles),
+    )?;
+    let mut retracted = Vec::new();
+    for retraction in Retractions::load(records, table.id)?.standing() {
+        let taken = retraction.taken();
+        let former = retraction.former.within(&bundles.intersection(&taken.bundles()));
+        retracted.extend(
+            stamped(records, table.id, &former)?.into_iter().filter(|it| taken.contains(it.0)),
+        );
+    }
+    retracted.retain(|it| present.binary_search(it).is_err());
+    Ok(ImportHashes { version: table.version, present, retracted })
+}
+
+/// In order.
+fn stamped(
+    records: &dyn Records,
+    import: TableId,
+    stamps: &Stamps,
+) -> Result<Vec<(u64, Fingerprint)>> {
+    let all = stamps
+        .iter()
+        .flat_map(|(blocks, it)| blocks.bundles().map(move |at| (it.census, at)))
+        .collect_vec();
+    let found = records.find_many(all.iter().map(|it| keys::block_hashes(import, it.0, it.1)))?;
+    let chains = all
+        .iter()
+        .zip(&found)
+        .flat_map(|(it, found)| found.iter().flat_map(|it| it.0.values()).map(|own| (it.1, own)));
+    let hashes = chains.flat_map(|(bundle, own)| (bundle.first_block()..).zip(own.unpack()));
+    Ok(hashes.filter(|it| it.1 != 0).sorted().collect())
+}

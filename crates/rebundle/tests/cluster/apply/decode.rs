@@ -1,0 +1,153 @@
+//! `decode` writes models that give each log and call that decodes, once.
+
+use rebundle_testkit::Cluster;
+use serde_json::{Value, json};
+
+use crate::imports::write_query;
+
+const FACTORY: &str =
+    r#"["event PairCreated(address indexed token0, address pair)", "event Paused()"]"#;
+const PAIR: &str = r#"[
+  "event Sync(uint112 reserve0, address contractAddress)",
+  "event Transfer(address indexed from, uint256 value)",
+  "event Transfer(address indexed from, uint256 indexed id)",
+  {"type": "function", "name": "swap", "inputs": [{"name": "amountIn", "type": "uint32"}],
+   "outputs": [{"name": "", "type": "uint32"}, {"name": "ok", "type": "bool"}]},
+  "function swap(uint32 amountIn, bool exact)"
+]"#;
+
+/// From SQL that gives bytes to SQL that gives a column of the export.
+type Spelling = fn(String) -> String;
+
+fn address(last: u8) -> String {
+    format!("0x{last:040x}")
+}
+
+/// The factory 0x…f makes the pair 0x…1 twice, in the last bundle. The pairs 0x…1 to 0x…3 sync and swap in the first.
+fn import_chain(cluster: &Cluster, namespace: &str, spelt: Spelling) {
+    let (bytes, word) =
+        (|hex: &str| spelt(format!("unhex('{hex}')")), |it: u8| format!("{it:064x}"));
+    let place = |block: u64, index: u8| {
+        format!(
+            "{block} as block_number, {index} as transaction_index, {} as transaction_hash",
+            bytes(&word(index))
+        )
+    };
+    let log = |block, index: u8, from, signature: &str, topic1: Option<u8>, data: String| {
+        let null = || spelt("null::bytea".into());
+        format!(
+            "select {}, {index} as log_index, {} as address, {} as topic0, {} as topic1, {null} as topic2, {null} as topic3, {} as data",
+            place(block, index),
+            bytes(&address(from)),
+            spelt(format!("event_topic('{signature}')")),
+            topic1.map_or_else(null, |it| bytes(&word(it))),
+            bytes(&format!("0x{data}")),
+            null = null(),
+        )
+    };
+    let mut logs = Vec::from_iter(
+        (1..=3).map(|it| log(5, it, it, "Sync(uint112,address)", None, word(it) + &word(9))),
+    );
+    logs.push(log(5, 4, 1, "Sync(uint112,address)", None, word(1)));
+    logs.extend(
+        [1, 2].map(|it| log(1500, it, 15, "PairCreated(address,address)", Some(7), word(1))),
+    );
+    logs.push(log(1500, 3, 15, "Paused()", None, String::new()));
+    let call = |index: u8, error: &str| {
+        format!(
+            "select {}, '0' as trace_address, {} as action_to, {} as action_input, {} as result_output, {error} as error",
+            place(5, index),
+            bytes(&address(1)),
+            spelt(format!("unhex(hex(call_selector('swap(uint32)')) || '{}')", word(index))),
+            bytes(&(word(40) + &word(1))),
+        )
+    };
+    let transactions = format!(
+        "select {}, {} as from_address, {} as to_address",
+        place(5, 1),
+        bytes(&address(8)),
+        bytes(&address(1))
+    );
+    for (table, sql) in [
+        ("logs", logs.join(" union all ")),
+        ("traces", [call(1, "null::text"), call(2, "'Reverted'")].join(" union all ")),
+        ("transactions", transactions),
+        ("blocks", "select b as block_number, b * 12 as timestamp from range(0, 2000) r(b)".into()),
+    ] {
+        write_query(cluster, &format!("{namespace}/{table}/x__0_to_1999"), &sql);
+        cluster.ok(&format!("import {namespace}.{table} {namespace}/{table}"));
+    }
+}
+
+#[test]
+fn a_factory_and_its_children_are_decoded_from_bytes_and_from_hex_text() {
+    let cluster = Cluster::start("");
+    cluster.write("Factory.json", FACTORY);
+    cluster.write("pair.json", PAIR);
+    cluster.write("proxy.json", r#"["event Sync(uint112 other, address names)"]"#);
+    cluster.ok(&format!("decode Factory.json --out p --address {}", address(15)));
+    let pairs = format!(
+        "decode pair.json proxy.json --out p --address {} --children-of factory_evt_paircreated.pair --traces traces \
+         --transactions transactions --blocks blocks",
+        address(2)
+    );
+    let written: Value = cluster.json(&pairs);
+    let names = written["written"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+    let shapes = Vec::from_iter(
+        names.map(|it| (it.split('_').take(3).collect::<Vec<_>>().join("_"), it.len())),
+    );
+    let expected = [
+        ("p/pair_evt_sync.sql", 19),
+        ("p/pair_evt_transfer", 41),
+        ("p/pair_evt_transfer", 41),
+        ("p/pair_call_swap", 29),
+        ("p/pair_call_swap", 29),
+    ];
+    assert_eq!(shapes, expected.map(|it| (it.0.to_owned(), it.1)));
+
+    let swap =
+        written["written"][3].as_str().unwrap().trim_start_matches("p/").trim_end_matches(".sql");
+    let spellings: [(&str, Spelling); 2] =
+        [("bytes", |it| it), ("text", |it| format!("hex({it})"))];
+    for (namespace, spelt) in spellings {
+        import_chain(&cluster, namespace, spelt);
+        cluster.ok(&format!("apply p --namespace {namespace}"));
+        let rows =
+            |sql: &str| cluster.json::<Value>(&format!("query '{}'", sql.replace("{}", namespace)));
+        let sync = |pair: u8, sender: Value, recipient: Value| {
+            json!({
+                "contract_address": address(pair), "evt_tx_hash": format!("0x{pair:064x}"), "evt_index": pair,
+                "evt_block_number": 5, "evt_tx_from": sender, "evt_tx_to": recipient,
+                "reserve0": format!("0x{pair:064x}"), "contract_address_1": address(9), "time": 60,
+            })
+        };
+        assert_eq!(
+            rows(
+                "select * exclude (evt_block_time), to_unixtime(evt_block_time) as time from {}.pair_evt_sync order by evt_index"
+            ),
+            json!([
+                sync(1, address(8).into(), address(1).into()),
+                sync(2, Value::Null, Value::Null)
+            ]),
+        );
+        assert_eq!(rows("select evt_index from {}.factory_evt_paused"), json!([{"evt_index": 3}]));
+        assert_eq!(
+            rows(&format!(
+                "select call_success, amount_in, output_0, output_ok from {{}}.{swap} order by 2"
+            )),
+            json!([
+                {"call_success": true, "amount_in": 1, "output_0": 40, "output_ok": true},
+                {"call_success": false, "amount_in": 2, "output_0": null, "output_ok": null},
+            ])
+        );
+    }
+
+    let edited =
+        std::fs::read_to_string(cluster.path("p/pair_evt_sync.sql")).unwrap() + "  AND false\n";
+    cluster.write("p/pair_evt_sync.sql", &edited);
+    let again = cluster
+        .ok(&format!("{pairs} --address {} --json", address(3)))
+        .says("Kept p/pair_evt_sync.sql");
+    assert_eq!(again.json::<Value>()["written"].as_array().unwrap().len(), 4);
+    assert_eq!(std::fs::read_to_string(cluster.path("p/pair_evt_sync.sql")).unwrap(), edited);
+}
