@@ -87,6 +87,7 @@ class ApplyOptions(TypedDict, total=False):
     select: str | Sequence[str]
     param: Mapping[str, str | int]
     namespace: str
+    dialect: Dialect
     stage: str
     diff: bool
     allow_shrink: bool

@@ -4,20 +4,28 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
+use rebundle_client::Client;
 use rebundle_model::api::apply::{
     ApplyRequest, ApplyStatus, DryApply, DryModel, ModelState, ModelStatus,
 };
 use rebundle_model::api::runs::RunState;
+use rebundle_model::api::tables::ImportFlags;
+use rebundle_model::plan::Dialect;
+use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{Problem, RunId, StageName, TableName};
+use rebundle_tables::ImportOptions;
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::files::Bar;
 use super::follow::FollowArgs;
 use super::submit::{distinct_params, new_id, parse_param};
 use super::{refresh, stages, waiting};
 use crate::exit::{Code, Exit};
 use crate::global::Global;
 use crate::output::{self, counted, note, number};
-use crate::project;
+use crate::project::{self, Project};
+use crate::text_file::dialect;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -27,7 +35,8 @@ Examples:
   rebundle apply models --stage pr_12 --diff
   rebundle apply models --namespace base --param factory=0x33128a8f")]
 pub struct ApplyArgs {
-    /// A folder in which `dex/trades.sql` or `dex/trades.py` makes `dex.trades`
+    /// A folder in which `dex/trades.sql` or `dex/trades.py` makes `dex.trades`, or the `manifest.json`
+    /// of `dbt compile --full-refresh`
     path: PathBuf,
     /// Only this model, all below it, and the inputs of all those; repeat for several
     #[arg(long, value_name = "TABLE")]
@@ -44,6 +53,9 @@ pub struct ApplyArgs {
     /// The namespace of the files at the top, and of every table that is named without one
     #[arg(long, value_name = "NAMESPACE", value_parser = TableName::checked_namespace)]
     namespace: Option<Arc<str>>,
+    /// Whose rules the SQL follows, in the files that name no dialect: default or trino
+    #[arg(long, value_name = "NAME", value_parser = dialect)]
+    dialect: Option<Dialect>,
     /// Let a table lose nine tenths of its rows, or more
     #[arg(long)]
     allow_shrink: bool,
@@ -64,15 +76,23 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
     let namespace = args.namespace.as_deref();
     let table =
         |name: &String| TableName::within(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE), name);
+    let Project { request, seeds } = project::read(&args.path, namespace, args.dialect)?;
     let request = ApplyRequest {
         select: args.select.iter().map(table).collect::<Result<_, _>>()?,
         params: distinct_params(args.param)?,
         allow_shrink: args.allow_shrink,
         stage: args.stage,
         diff: args.diff,
-        ..project::read(&args.path, namespace)?
+        ..request
     };
     let client = global.client()?;
+    if args.dry_run || request.stage.is_some() {
+        seeds
+            .iter()
+            .for_each(|it| note(format_args!("The seed {} is read as production has it", it.0)));
+    } else if request.faults.is_empty() {
+        import_seeds(&client, seeds, args.allow_shrink).await?;
+    }
     if args.dry_run {
         let found = waiting::on_submit(&client, client.dry_apply(&request)).await?;
         return global.show(&found, describe_dry_run);
@@ -101,6 +121,28 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
     }
     let status = client.refresh_status(&id, 0).await.map_err(failed)?;
     refresh::to_the_end(global, client, status, &args.follow, ctrl_c).await
+}
+
+/// They come first, since the models are checked against their columns. An unchanged one makes no new version.
+async fn import_seeds(
+    client: &Client,
+    seeds: Vec<(TableName, PathBuf)>,
+    may_shrink: bool,
+) -> anyhow::Result<()> {
+    for (table, file) in seeds {
+        let mut options =
+            ImportOptions { location: file.display().to_string(), ..ImportOptions::default() };
+        options.draft.block_column = Some(NO_BLOCK_COLUMN.into());
+        options.draft.flags =
+            ImportFlags { replace: may_shrink, vouch: true, ..ImportFlags::default() };
+        let (client, bar) = (client.clone().with_live_store().await?, Bar::new());
+        let import =
+            waiting::on_workers(&client, rebundle_tables::import(&client, &table, &options, &bar));
+        import.await.with_context(|| {
+            format!("cannot import the seed `{table}`, as `rebundle import --lookup` does")
+        })?;
+    }
+    Ok(())
 }
 
 pub fn show(global: &Global, status: &ApplyStatus) -> anyhow::Result<()> {

@@ -3,7 +3,7 @@
 //! The run's ID exists before anything is sent, so every way out can name it.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use rebundle_model::api::repair::Repair;
 use rebundle_model::api::runs::{BlockBounds, DryRun, FunctionRun, Redo, Submit};
 use rebundle_model::api::stages::{StageState, SwitchRequest};
 use rebundle_model::inspection::Unproven;
-use rebundle_model::plan::{Dialect, Splitting};
+use rebundle_model::plan::{Dialect, Function, Splitting};
 use rebundle_model::{Problem, RunId, StageName, TableName, list_ranges};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -117,15 +117,14 @@ impl TableOptions {
     /// `namespace` holds each table that is named without one.
     pub fn into_run(
         self,
-        file: &Path,
+        mut function: Function,
         into: TableName,
         namespace: Option<&str>,
     ) -> Result<FunctionRun, Problem> {
         let namespace = namespace.unwrap_or(TableName::DEFAULT_NAMESPACE);
-        let mut function = read_function(file, &self.abi)?;
         function.namespace =
             (namespace != TableName::DEFAULT_NAMESPACE).then(|| namespace.to_owned());
-        function.dialect = self.dialect.unwrap_or_default();
+        function.dialect = self.dialect.unwrap_or(function.dialect);
         function.params = distinct_params(self.param)?;
         let key = |columns: &String| columns.split(',').map(|it| it.trim().to_owned()).collect();
         Ok(FunctionRun {
@@ -248,6 +247,7 @@ pub fn distinct_params(given: Vec<(String, String)>) -> Result<BTreeMap<String, 
 pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
     let namespace = args.namespace.as_deref();
     let into = TableName::within(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE), &args.into)?;
+    let function = read_function(&args.file, &args.table.abi)?;
     let run = FunctionRun {
         evolve_schema: args.evolve_schema,
         allow_shrink: args.allow_shrink,
@@ -256,7 +256,7 @@ pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
         priority: args.priority,
         drop_checks: args.drop_checks,
         diff: args.diff,
-        ..args.table.into_run(&args.file, into, namespace)?
+        ..args.table.into_run(function, into, namespace)?
     };
     if args.dry_run {
         let client = global.client()?;

@@ -122,7 +122,7 @@ fn sql(item: &Listed, sources: &Sources) -> String {
     };
     let listed = listed_columns(&columns);
     format!(
-        "-- rebundle: --block-column {kind}_block_number\nSELECT\n{listed}\nFROM (\n    SELECT *, {decoded}\n    FROM {from}\n) s{joins}\nWHERE e IS NOT NULL{wanted}\n"
+        "-- rebundle: --dialect default --block-column {kind}_block_number\nSELECT\n{listed}\nFROM (\n    SELECT *, {decoded}\n    FROM {from}\n) s{joins}\nWHERE e IS NOT NULL{wanted}\n"
     )
 }
 

@@ -4,12 +4,12 @@ use std::path::Path;
 
 use clap::error::{ContextKind, ErrorKind};
 use clap::{Args, Parser};
-use rebundle_model::api::runs::{FunctionRun, MAX_FUNCTION_BYTES};
-use rebundle_model::plan::Language;
+use rebundle_model::api::runs::FunctionRun;
+use rebundle_model::plan::{Function, Language};
 use rebundle_model::{Problem, TableName};
 
 use crate::commands::submit::{RunArgs, TableOptions};
-use crate::text_file::{language_of, read_text};
+use crate::text_file::read_abis;
 
 #[derive(Parser)]
 #[command(no_binary_name = true, disable_help_flag = true)]
@@ -18,12 +18,16 @@ struct Header {
     options: TableOptions,
 }
 
-pub fn read(file: &Path, into: TableName, namespace: Option<&str>) -> Result<FunctionRun, Problem> {
-    let language = language_of(file).expect("other files are passed over");
-    let mut options = parse(&read_text(file, MAX_FUNCTION_BYTES)?, language)?;
-    let folder = file.parent().expect("it is in the project");
-    options.abi.iter_mut().for_each(|it| *it = folder.join(&it));
-    options.into_run(file, into, namespace)
+/// The paths in its options are relative to `folder`.
+pub fn with_options(
+    mut function: Function,
+    folder: &Path,
+    into: TableName,
+    namespace: Option<&str>,
+) -> Result<FunctionRun, Problem> {
+    let options = parse(&function.text, function.language)?;
+    function.abis = read_abis(&Vec::from_iter(options.abi.iter().map(|it| folder.join(it))))?;
+    options.into_run(function, into, namespace)
 }
 
 fn parse(text: &str, language: Language) -> Result<TableOptions, Problem> {

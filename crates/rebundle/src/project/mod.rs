@@ -1,22 +1,51 @@
-//! Reads a project: a folder in which `dex/trades.sql` makes `dex.trades`.
+//! Reads a project: a folder in which `dex/trades.sql` makes `dex.trades`, or dbt's manifest.
 
+mod dbt;
 pub mod decoding;
 mod header;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rebundle_model::api::apply::{ApplyRequest, Fault, Model};
+use rebundle_model::plan::{Dialect, Function};
 use rebundle_model::{Problem, TableName};
 use walkdir::{DirEntry, WalkDir};
 
-use crate::text_file::language_of;
+use crate::text_file::{language_of, read_function};
 
-/// `namespace` holds the files at the top, and bare names. A file that gives no model is among the faults.
-pub fn read(folder: &Path, namespace: Option<&str>) -> Result<ApplyRequest, Problem> {
-    if !folder.is_dir() {
-        return Err(Problem::invalid(format!("{} is not a folder", folder.display()))
-            .hint("name the project's folder; `--select TABLE` takes a part of it"));
+#[derive(Default)]
+pub struct Project {
+    /// A file that gives no model is among its faults.
+    pub request: ApplyRequest,
+    /// The CSV file of each lookup that dbt would load.
+    pub seeds: Vec<(TableName, PathBuf)>,
+}
+
+/// `namespace` holds the files at the top, and bare names. `dialect` is that of the files which name none.
+pub fn read(
+    path: &Path,
+    namespace: Option<&str>,
+    dialect: Option<Dialect>,
+) -> Result<Project, Problem> {
+    if path.is_dir() {
+        let request = read_folder(path, namespace, dialect.unwrap_or_default())?;
+        Ok(Project { request, seeds: Vec::new() })
+    } else if path.extension().is_none_or(|it| it != "json") {
+        Err(Problem::invalid(format!("{} is neither a folder nor dbt's manifest", path.display()))
+            .hint("name the project's folder; `--select TABLE` takes a part of it"))
+    } else if namespace.is_some() {
+        Err(Problem::invalid("dbt has given each model its namespace")
+            .hint("leave out `--namespace`, and set the target's schema"))
+    } else {
+        dbt::read(path, dialect)
     }
+}
+
+fn read_folder(
+    folder: &Path,
+    namespace: Option<&str>,
+    dialect: Dialect,
+) -> Result<ApplyRequest, Problem> {
     let is_shown =
         |it: &DirEntry| it.depth() == 0 || !it.file_name().as_encoded_bytes().starts_with(b".");
     let walk = WalkDir::new(folder).follow_links(true).sort_by_file_name();
@@ -29,7 +58,11 @@ pub fn read(folder: &Path, namespace: Option<&str>) -> Result<ApplyRequest, Prob
         }
         let relative = entry.path().strip_prefix(folder).expect("it was found there");
         let (file, table) = (relative.display().to_string(), table_of(relative, namespace));
-        match table.clone().and_then(|into| header::read(entry.path(), into, namespace)) {
+        let run = table.clone().and_then(|into| {
+            let function = Function { dialect, ..read_function(entry.path(), &[])? };
+            header::with_options(function, &entry.path().with_file_name(""), into, namespace)
+        });
+        match run {
             Ok(run) => request.models.push(Model { file, run }),
             Err(problem) => request.faults.push(Fault { file, table: table.ok(), problem }),
         }

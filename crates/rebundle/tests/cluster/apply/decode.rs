@@ -111,7 +111,7 @@ fn a_factory_and_its_children_are_decoded_from_bytes_and_from_hex_text() {
         [("bytes", |it| it), ("text", |it| format!("hex({it})"))];
     for (namespace, spelt) in spellings {
         import_chain(&cluster, namespace, spelt);
-        cluster.ok(&format!("apply p --namespace {namespace}"));
+        cluster.ok(&format!("apply p --namespace {namespace} --dialect trino"));
         let rows =
             |sql: &str| cluster.json::<Value>(&format!("query '{}'", sql.replace("{}", namespace)));
         let sync = |pair: u8, sender: Value, recipient: Value| {

@@ -1,5 +1,6 @@
 //! `apply`: a folder of models becomes the tables that a new build of it would give.
 
+mod dbt;
 mod decode;
 mod faults;
 mod order;
