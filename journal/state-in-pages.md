@@ -44,3 +44,34 @@ Six of the ten reads were no bundle's: each ruling read the holes of both runs a
 **Pages only pay if a request has many jobs of a run.** With 5 jobs of each of 100 runs, a rerun's job went from 172 to 96 microseconds, and from 1,774 bytes written to 1,038.
 
 **Bundles with files gain little.** With a file in each and in random order, a job reads 4.1 records where it read 5.6, and writes 5% more.
+
+The first table's figures are with the system's allocator. The benchmark now has the product's, and the same rerun takes 9 to 11 microseconds. Its profile is flat.
+
+## Unchanged bundles borrow their files
+
+A bundle that keeps its files named them three more times: in its job, its partition and its undo step. The job that staged them has them in its manifest, which never
+changes and is never forgotten. So a record is stored *bare* if filling it from that manifest gives the very same record back, and it then fits a page. A repaired bundle
+fails that test, and keeps its own key. The test is made only where the manifest has been read anyway, so a rerun that changes rows pays nothing.
+
+| An unchanged bundle with a file, in random order | Records read | Bytes written | Bytes kept |
+|---|--:|--:|--:|
+| Before pages | 12.1 | 2,816 | 1,098 |
+| Pages alone | 7.3 | 2,984 | 1,099 |
+| Borrowing | 7.3 | 2,001 | under 10, and the first frees its partition's 470 |
+
+In block order it reads 4.9 records and writes 610 bytes, and takes about 44 microseconds. That misses the 10 that were wanted. What is left is the lender's own record,
+which each look decodes, and whose count of references is rewritten. Keeping that count in the page would save the write only in block order.
+
+## What else a request repeated
+
+| Change | Gains |
+|---|---|
+| A bundle's list of remakes is in pages too | A rollback of mostly empty bundles reads 0.5 records a job, from 2.6. A refresh's commits had read theirs one by one, in the loop |
+| An empty bundle's ruling reads only its runs' holes | It decodes no provenance, which grows with a source's appends. Not timed |
+| The server keeps short scans, until a write to their folder | The commits of joins, updates and undos scanned histories in each of three looks. Not timed alone |
+| Manifests, statuses and digests visit 16,384 records at a time | Memory grows with a table's files, and not with its bundles |
+
+**A wrong guess.** Rule 1's check, `Swaps::rule`, was suspected of slowing reruns. A function of one import never builds a rule, and one of two costs 0.1 more records a job and no
+time that can be measured in memory. What it did cost was those scans.
+
+**Two mistakes.** An import's steps were first put in pages too, which saved nothing. And a new name for a stamp broke the tests that rerun an old migration on new records.
