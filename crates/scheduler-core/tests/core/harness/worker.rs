@@ -194,7 +194,10 @@ impl Worker {
                 *end -= end.saturating_sub(held.position as u64 + 1) / 2;
                 self.outbox.push(ToScheduler::Report(Report::Shrunk { task, end: *end }));
             }
-            ToWorker::OnlyDigest(_) => unreachable!("no result here has a digest"),
+            ToWorker::OnlyDigest(AttemptId { task, job }) => {
+                let held = self.held.iter_mut().filter(|it| it.task.id == task);
+                held.for_each(|it| it.task.stop_uploading(&job));
+            }
             ToWorker::Revoke(attempt) => {
                 for held in self.held.iter_mut().filter(|held| held.task.id == attempt.task) {
                     held.task.jobs.retain(|job| *job != attempt.job);
