@@ -36,7 +36,7 @@ fn mistakes_are_explained_without_a_cluster() {
     --- stderr
     error: unrecognized subcommand 'staus'
 
-      tip: some similar subcommands exist: 'tables', 'faults', 'stale', 'status'
+      tip: some similar subcommands exist: 'tables', 'faults', 'stale', 'stages', 'status'
 
     Usage: rebundle [OPTIONS] <COMMAND>
 
