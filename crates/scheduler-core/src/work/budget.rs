@@ -54,6 +54,11 @@ struct Load {
 }
 
 impl Flow {
+    fn is_far_over(&self) -> bool {
+        self.window.is_draining()
+            && self.window.bytes().is_some_and(|bytes| self.held as f64 > 1.25 * bytes)
+    }
+
     fn has_room(&self) -> bool {
         self.tasks < LEAST_TASKS
             || self.window.bytes().is_none_or(|bytes| (self.held as f64) < bytes)
@@ -134,9 +139,11 @@ impl Scheduler {
     }
 
     pub(super) fn on_store_delay(&mut self, task: TaskId, delay: StoreDelay) {
+        // The stragglers of a run that is ending must not slow the start of the next one.
+        let is_wanted = self.active.iter().any(|id| self.scans.needed_by(&self.runs[id]) > 0);
         let Budget { store, scans, tasks, .. } = &mut self.fleet.budget;
         let scan = tasks.get(&task).and_then(|load| scans.get_mut(&load.scan));
-        for flow in scan.into_iter().chain([store]) {
+        for flow in scan.into_iter().chain(is_wanted.then_some(store)) {
             flow.window.note(self.now.tick, delay, flow.held as f64);
         }
     }
@@ -151,6 +158,20 @@ impl Scheduler {
         }
         let seats = || self.active.iter().filter_map(|id| self.runs[id].seat);
         fleet.budget.scans.retain(|id, flow| flow.held > 0 || seats().any(|it| it.group == *id));
+    }
+
+    /// Otherwise a window that has just closed would wait for two tasks on every slot.
+    pub(super) fn take_back_what_overloads(&mut self) {
+        let budget = &self.fleet.budget;
+        let overloads = |load: &Load| {
+            !load.is_small && budget.scans.get(&load.scan).is_some_and(Flow::is_far_over)
+        };
+        if budget.scans.values().any(Flow::is_far_over) {
+            let queued = self
+                .live_tasks()
+                .filter(|(id, task)| task.waiting && budget.tasks.get(id).is_some_and(overloads));
+            Vec::from_iter(queued.map(|(id, _)| id)).into_iter().for_each(|id| self.take_back(id));
+        }
     }
 
     /// Whether a half of it could start now, and would not only wait beside it.

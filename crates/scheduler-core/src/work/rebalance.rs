@@ -50,6 +50,7 @@ impl Scheduler {
         if self.now.tick >= self.next_round() {
             self.fleet.last_round = (self.now.tick, self.fleet.idle_slots);
             self.recount_transfers();
+            self.take_back_what_overloads();
             self.fleet.kept_idle = self.slots_to_keep_idle();
             self.dispatch();
             if self.fleet.idle_slots == 0 {

@@ -21,6 +21,7 @@ const SLIGHTEST_CUT: f64 = 0.9;
 /// A task uploads long after it was leased, so growth begins at this part a round. It quickens with
 /// the square of the time for which the queue has been short.
 const FIRST_GROWTH: f64 = 0.01;
+const FASTEST_GROWTH: f64 = 0.3;
 /// A delay is foreign if it has not halved by the time that this part of the bytes is left.
 const TELLING_PART: f64 = 0.125;
 /// A window that has held nothing back for this long is forgotten.
@@ -46,6 +47,10 @@ pub(super) struct Window {
 impl Window {
     pub fn bytes(&self) -> Option<f64> {
         self.bytes
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.draining.is_some()
     }
 
     pub fn note_room(&mut self, now: Tick, has_room: bool) {
@@ -90,9 +95,13 @@ impl Window {
         let queue = (ms - self.foreign_ms) / TARGET_MS;
         if queue <= 1.0 {
             (self.before_cuts, self.draining) = (None, None);
+            // Calm says nothing of a window that was not filled.
+            if self.filled_at < self.began {
+                self.calm_since = (self.calm_since + (now - self.began)).min(now);
+            }
             if let Some(bytes) = self.bytes.as_mut().filter(|_| self.filled_at >= self.began) {
                 let calm = 1.0 + (now - self.calm_since).as_secs_f64();
-                *bytes *= 1.0 + (FIRST_GROWTH * calm * calm).min(1.0) * (1.0 - queue);
+                *bytes *= 1.0 + (FIRST_GROWTH * calm * calm).min(FASTEST_GROWTH) * (1.0 - queue);
             }
             return;
         }

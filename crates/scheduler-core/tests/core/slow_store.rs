@@ -96,3 +96,14 @@ fn in_a_queue_one_task_is_backed_up_and_more_only_while_that_gains() {
         }
     }
 }
+
+#[test]
+fn a_stall_at_the_end_of_one_run_does_not_slow_the_next() {
+    let mut world = world(1000);
+    world.functions.lead_in_ms = Box::new(|bundle| if bundle < 6 { 2500 } else { 100 });
+    world.functions.store_delay_ms = Box::new(|bundle| (bundle < 6).then_some(2000));
+    world.submit(Ask::new("stalls").only(0..6));
+    world.finish("stalls");
+    world.submit(Ask::new("next").only(6..1000));
+    assert!(world.until(|world| under_way(world, &(6..1000)) >= 64) < 500);
+}
