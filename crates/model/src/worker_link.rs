@@ -155,7 +155,7 @@ pub struct Progress {
 /// How much longer some reads and uploads have taken than their bytes need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreDelay {
-    pub median_ms: u64,
+    pub mean_ms: u64,
     pub transfers: u32,
 }
 

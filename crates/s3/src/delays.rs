@@ -12,6 +12,8 @@ use tokio::time::Instant;
 const BYTES_PER_SECOND: f64 = 20e6;
 /// One that is still under way counts once it is this late, since it may go on for long.
 const OVERDUE: Duration = Duration::from_millis(500);
+/// So that one which hangs does not outweigh all others.
+const LONGEST: Duration = Duration::from_secs(10);
 const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// An older delay says nothing of the store's queue now.
 const FRESH_FOR: Duration = Duration::from_millis(500);
@@ -39,10 +41,10 @@ pub fn take_delays() -> Option<StoreDelay> {
     let fresh = all.ended.drain(..).filter(|(at, _)| now - *at < FRESH_FOR);
     let mut delays = Vec::from_iter(fresh.map(|(_, delay)| delay));
     delays.extend(all.due.values().map(|due| now - *due).filter(|late| *late >= OVERDUE));
-    let middle = delays.len().checked_sub(1)? / 2;
+    let sum: Duration = delays.iter().map(|it| LONGEST.min(*it)).sum();
+    let mean_ms = millis(sum.checked_div(delays.len() as u32)?);
     all.taken_at = Some(now);
-    let median_ms = millis(*delays.select_nth_unstable(middle).1);
-    Some(StoreDelay { median_ms, transfers: delays.len() as u32 })
+    Some(StoreDelay { mean_ms, transfers: delays.len() as u32 })
 }
 
 /// A read or an upload that is under way.

@@ -1,6 +1,6 @@
 //! Says when a request is so much slower than its like that a second copy is worth sending.
 //!
-//! Every copy is paid for: by the requests that needed none, or by answering first. So a store that
+//! Every copy is paid for: an early one by the requests that needed none, and any other by answering first. So a store that
 //! is slow for all gets few of them, and one that drops connections gets as many as help.
 
 use std::collections::VecDeque;
@@ -20,10 +20,12 @@ const LEAST_WAIT: Duration = Duration::from_millis(100);
 /// The share of requests that may be copied, and how many may be at once.
 const BUDGET: f64 = 0.05;
 const BURST: f64 = 4.0;
-/// The copy of a stalled request that moves few bytes costs this part of another.
+/// Of that many, what a stalled request costs to send again, if it moves many bytes and if few.
+/// Those that stall may all be for one slow backend, so the others' answers pay nothing: only a gain
+/// does, and time.
+const LARGE_COST: f64 = 3.0;
 const SMALL_COST: f64 = 0.125;
-/// A client all of whose requests have stalled gets no answers to pay with, so time pays for one too.
-const SECONDS_PER_RESCUE: f64 = 10.0;
+const SECONDS_TO_PAY_ONE: f64 = 20.0;
 
 #[derive(Debug, Default)]
 pub struct Hedging(Mutex<State>);
@@ -43,25 +45,25 @@ struct State {
 /// The copy of a stalled request.
 #[derive(Clone, Copy)]
 pub struct Rescue {
-    cost: f64,
+    pub is_large: bool,
 }
 
 impl Rescue {
     pub fn of(is_large: bool) -> Self {
-        Self { cost: if is_large { 1.0 } else { SMALL_COST } }
+        Self { is_large }
+    }
+
+    fn cost(self) -> f64 {
+        if self.is_large { LARGE_COST } else { SMALL_COST }
     }
 }
 
 impl Hedging {
-    pub fn note(&self, took: Duration, is_read: bool, reply: &HttpResponse) {
+    pub fn note(&self, took: Duration, reply: &HttpResponse) {
         let mut state = self.0.lock();
-        let has_failed = reply.status() == 429 || reply.status().is_server_error();
-        if !has_failed {
-            state.rescue_debt = (state.rescue_debt - BUDGET).max(0.0);
-        }
-        if is_read && has_failed {
+        if reply.status() == 429 || reply.status().is_server_error() {
             state.debt = BURST;
-        } else if is_read {
+        } else {
             state.debt = (state.debt - BUDGET).max(0.0);
             state.samples.truncate(SAMPLES - 1);
             state.samples.push_front(took);
@@ -87,24 +89,24 @@ impl Hedging {
     }
 
     /// Likewise for a stalled one.
-    pub fn spend_on(&self, Rescue { cost }: Rescue) -> bool {
+    pub fn spend_on(&self, rescue: Rescue) -> bool {
         let (mut state, now) = (self.0.lock(), Instant::now());
         let passed = now - state.rescue_debt_at.replace(now).unwrap_or(now);
-        let debt = (state.rescue_debt - passed.as_secs_f64() / SECONDS_PER_RESCUE).max(0.0);
-        let is_allowed = debt + cost <= BURST;
-        state.rescue_debt = if is_allowed { debt + cost } else { debt };
+        let debt = (state.rescue_debt - passed.as_secs_f64() / SECONDS_TO_PAY_ONE).max(0.0);
+        let is_allowed = debt + rescue.cost() <= BURST;
+        state.rescue_debt = if is_allowed { debt + rescue.cost() } else { debt };
         is_allowed
     }
 
     /// For one that has answered first.
-    pub fn refund(&self, Rescue { cost }: Rescue) {
+    pub fn refund(&self, rescue: Rescue) {
         let mut state = self.0.lock();
-        state.rescue_debt = (state.rescue_debt - cost).max(0.0);
+        state.rescue_debt = (state.rescue_debt - rescue.cost()).max(0.0);
     }
 
     pub fn note_given_up(&self, path: String, silence: Duration) {
         let mut state = self.0.lock();
-        state.given_up.truncate(BURST as usize);
+        state.given_up.truncate((BURST / SMALL_COST) as usize);
         state.given_up.push_front((path, silence));
     }
 
@@ -113,6 +115,6 @@ impl Hedging {
         let given_up = &mut self.0.lock().given_up;
         let earlier = given_up.iter().position(|(other, _)| other == path);
         let earlier = earlier.and_then(|place| given_up.remove(place));
-        earlier.is_some_and(|(_, silence)| first_bytes_after < silence / 4)
+        earlier.is_some_and(|(_, silence)| first_bytes_after < silence / 2)
     }
 }

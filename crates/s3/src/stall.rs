@@ -112,6 +112,7 @@ pub struct Read {
     pub sent_at: Instant,
     pub caller_resumes: bool,
     pub transfer: Option<Transfer>,
+    pub rescue: Rescue,
     pub latency: Arc<Latency>,
     pub hedging: Arc<Hedging>,
 }
@@ -121,7 +122,7 @@ impl WatchedBody {
         let (has_moved, began) = (Arc::new(AtomicBool::new(false)), Instant::now());
         let (moved, latency, hedging) =
             (has_moved.clone(), read.latency.clone(), read.hedging.clone());
-        let (path, caller_resumes) = (read.path.clone(), read.caller_resumes);
+        let (path, caller_resumes, rescue) = (read.path.clone(), read.caller_resumes, read.rescue);
         let watch = async move {
             let late = hedging.late_after().unwrap_or(latency.patience(None));
             let step = (late / 2).min(LEAST_PATIENCE / STEPS);
@@ -134,12 +135,11 @@ impl WatchedBody {
                 if began.elapsed() >= RESUMABLE_FOR && !(caller_resumes && has_begun) {
                     continue;
                 }
-                if silence >= latency.patience(None) && hedging.spend_on(Rescue::of(true)) {
+                // Giving up costs more than a copy does, so it gets twice the time. A small object may
+                // be a lease, which has changed by the time that the rest of it is asked for.
+                let is_late = rescue.is_large && silence >= (2 * late).max(latency.long_gap());
+                if (is_late || silence >= latency.patience(None)) && hedging.spend_on(rescue) {
                     return hedging.note_given_up(path, silence);
-                }
-                // Giving up costs more than a copy does, so it gets twice the time.
-                if silence >= (2 * late).max(latency.long_gap()) && hedging.spend() {
-                    return;
                 }
             }
         };
@@ -159,11 +159,11 @@ impl WatchedBody {
         self.has_moved.store(true, Relaxed);
         let waited = self.waiting_since.take().map(|since| since.elapsed());
         self.longest_wait = self.longest_wait.max(waited.unwrap_or_default());
-        let Read { path, sent_at, hedging, latency, transfer, .. } = &mut self.read;
+        let Read { path, sent_at, hedging, latency, transfer, rescue, .. } = &mut self.read;
         if !std::mem::replace(&mut self.has_begun, true)
             && hedging.has_gained(path, sent_at.elapsed())
         {
-            hedging.refund(Rescue::of(true));
+            hedging.refund(*rescue);
         }
         if is_end {
             blend(&mut latency.0.lock().gap_seconds, self.longest_wait.as_secs_f64());

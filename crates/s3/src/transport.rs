@@ -131,11 +131,14 @@ impl HttpService for Transport {
         self.replaces_parts_whole.store(is_known, Relaxed);
         if request.method() == "GET" && reply.headers().contains_key("etag") {
             crate::etags::mark(&mut reply);
+            let length = reply.headers().get("content-length");
+            let length = length.and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
             let read = Read {
                 path: request.uri().path().to_owned(),
                 sent_at,
                 caller_resumes: request.extensions().get::<Resumed>().is_some(),
                 transfer,
+                rescue: Rescue::of(length.is_none_or(|it| it > SMALL_READ_BYTES)),
                 latency: self.latency.clone(),
                 hedging: self.hedging.clone(),
             };
@@ -241,7 +244,9 @@ impl Transport {
             reply = HttpResponse::from_parts(head, body.bytes().await?.into());
         }
         self.latency.note(upload, began.elapsed());
-        self.hedging.note(began.elapsed(), method.is_safe(), &reply);
+        if method.is_safe() {
+            self.hedging.note(began.elapsed(), &reply);
+        }
         Ok(reply)
     }
 

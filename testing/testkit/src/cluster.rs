@@ -177,6 +177,16 @@ impl Cluster {
         text.unwrap().lines().find_map(value).unwrap_or(0.0)
     }
 
+    /// One of the stand-in's counters, such as `sent_bytes`.
+    #[track_caller]
+    pub fn store_counter(&self, name: &str) -> u64 {
+        let url = format!("{}/_/metrics", self.client().connection().store.endpoint);
+        let request = http_client(&url, None).unwrap().get(url);
+        let text = self.block_on(async { request.send().await?.text().await }).unwrap();
+        let sample = format!("rebundle_store_{name}_total ");
+        text.lines().find_map(|line| line.strip_prefix(&sample)?.parse().ok()).expect("it has one")
+    }
+
     /// Runs `during` while every worker is frozen, so that no run can make progress.
     pub fn with_workers_paused<T>(&self, during: impl FnOnce() -> T) -> T {
         let workers = self.nodes(Role::Worker);

@@ -141,7 +141,7 @@ fn large_read() -> HttpRequest {
 #[tokio::test(start_paused = true)]
 async fn stalled_requests_get_as_many_copies_as_gain() {
     const READS: u64 = 100;
-    for (copies_answer, answered, most_sent) in [(false, 0, READS + 7), (true, READS, 2 * READS)] {
+    for (copies_answer, answered, most_sent) in [(false, 0, READS + 2), (true, READS, 2 * READS)] {
         let sent = Arc::new(AtomicU64::new(0));
         let counted = sent.clone();
         let transport = transport(move || {

@@ -10,7 +10,7 @@ use rebundle_model::worker_link::StoreDelay;
 use rebundle_model::{TaskId, Tick};
 
 use super::fleet::Task;
-use super::window::{LEAST_BYTES, Window};
+use super::window::{LEAST_BYTES, Measure, Window};
 use crate::Scheduler;
 use crate::run::Run;
 
@@ -143,8 +143,11 @@ impl Scheduler {
         let is_wanted = self.active.iter().any(|id| self.scans.needed_by(&self.runs[id]) > 0);
         let Budget { store, scans, tasks, .. } = &mut self.fleet.budget;
         let scan = tasks.get(&task).and_then(|load| scans.get_mut(&load.scan));
-        for flow in scan.into_iter().chain(is_wanted.then_some(store)) {
-            flow.window.note(self.now.tick, delay, flow.held as f64);
+        for (flow, measure) in
+            [(scan, Measure::Mean), (is_wanted.then_some(store), Measure::Median)]
+        {
+            let Some(flow) = flow else { continue };
+            flow.window.note(self.now.tick, delay, flow.held as f64, measure);
         }
     }
 

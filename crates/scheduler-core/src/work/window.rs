@@ -27,6 +27,15 @@ const TELLING_PART: f64 = 0.125;
 /// A window that has held nothing back for this long is forgotten.
 const REMEMBERED: Duration = Duration::from_secs(10);
 
+/// How the slots' reports make one delay.
+#[derive(Clone, Copy)]
+pub(super) enum Measure {
+    /// It is long only if most of the store is slow.
+    Median,
+    /// One slow backend among many lengthens it too.
+    Mean,
+}
+
 #[derive(Default)]
 pub(super) struct Window {
     /// None while the store keeps up.
@@ -65,13 +74,13 @@ impl Window {
         }
     }
 
-    pub fn note(&mut self, now: Tick, delay: StoreDelay, held: f64) {
+    pub fn note(&mut self, now: Tick, delay: StoreDelay, held: f64, measure: Measure) {
         if now < self.began {
             return;
         }
         self.delays.push(delay);
         if now - self.began >= ROUND
-            && let Some(ms) = self.median_ms()
+            && let Some(ms) = self.typical_ms(measure)
         {
             self.adjust(now, ms, held);
             self.delays.clear();
@@ -79,15 +88,19 @@ impl Window {
         }
     }
 
-    fn median_ms(&mut self) -> Option<f64> {
+    fn typical_ms(&mut self, measure: Measure) -> Option<f64> {
         let all: u32 = self.delays.iter().map(|it| it.transfers).sum();
-        self.delays.sort_unstable_by_key(|it| it.median_ms);
+        if let Measure::Mean = measure {
+            let sum: u64 = self.delays.iter().map(|it| it.mean_ms * u64::from(it.transfers)).sum();
+            return (all >= LEAST_TRANSFERS).then(|| sum as f64 / f64::from(all));
+        }
+        self.delays.sort_unstable_by_key(|it| it.mean_ms);
         let mut counted = 0;
         let middle = self.delays.iter().find(|it| {
             counted += it.transfers;
             2 * counted >= all
         });
-        middle.filter(|_| all >= LEAST_TRANSFERS).map(|it| it.median_ms as f64)
+        middle.filter(|_| all >= LEAST_TRANSFERS).map(|it| it.mean_ms as f64)
     }
 
     fn adjust(&mut self, now: Tick, ms: f64, held: f64) {
@@ -146,7 +159,12 @@ mod tests {
             held =
                 window.bytes().map_or(ALL_SLOTS, |it| it.clamp(held * 0.95, ALL_SLOTS.max(held)));
             window.note_room(now, window.bytes().is_none_or(|it| held < it));
-            window.note(now, StoreDelay { median_ms: delay_ms(held) as u64, transfers: 8 }, held);
+            window.note(
+                now,
+                StoreDelay { mean_ms: delay_ms(held) as u64, transfers: 8 },
+                held,
+                Measure::Median,
+            );
             sum += if step >= 1200 { held / 1200.0 } else { 0.0 };
         }
         sum

@@ -29,14 +29,6 @@ fn put_source(cluster: &Cluster, salt: i64) -> u64 {
     size
 }
 
-fn sent_bytes(cluster: &Cluster) -> u64 {
-    let url = format!("{}/_/metrics", cluster.connection().store.endpoint);
-    let get = rebundle_client::http_client(&url, None).unwrap().get(url);
-    let text = cluster.block_on(async { get.send().await?.text().await }).unwrap();
-    let count = text.lines().find_map(|it| it.strip_prefix("rebundle_store_sent_bytes_total "));
-    count.unwrap().parse().unwrap()
-}
-
 fn cached_file(cluster: &Cluster) -> Option<PathBuf> {
     let folders = fs::read_dir(cluster.path("spills")).unwrap().flatten();
     let cache = folders.map(|it| it.path()).find(|it| it.join("room").exists())?;
@@ -59,9 +51,10 @@ fn a_cached_source_is_read_once_and_damage_to_either_copy_gives_no_wrong_row() {
     // The submit's sample reads from the store, so what counts is what the worker adds.
     let runs = std::cell::Cell::new(0);
     let fetched = || {
-        let (table, before) = (format!("t{}", runs.replace(runs.get() + 1)), sent_bytes(&cluster));
+        let (table, before) =
+            (format!("t{}", runs.replace(runs.get() + 1)), cluster.store_counter("sent_bytes"));
         cluster.ok(&format!("run f.sql --into {table}"));
-        let fetched = sent_bytes(&cluster) - before;
+        let fetched = cluster.store_counter("sent_bytes") - before;
         assert_eq!(cluster.numbers(&table), expected);
         fetched
     };

@@ -276,8 +276,8 @@ impl Worker {
             let started = self.held.iter().filter(|held| held.started.is_some());
             self.outbox.push(ToScheduler::Heartbeat(started.clone().map(progress).collect()));
             self.outbox.extend(started.filter_map(|held| {
-                let median_ms = (functions.store_delay_ms)(held.task.bundle.0)?;
-                let (task, delay) = (held.task.id, StoreDelay { median_ms, transfers: 4 });
+                let mean_ms = (functions.store_delay_ms)(held.task.bundle.0)?;
+                let (task, delay) = (held.task.id, StoreDelay { mean_ms, transfers: 4 });
                 Some(ToScheduler::Report(Report::Transferred { task, delay }))
             }));
         }
