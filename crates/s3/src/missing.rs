@@ -78,7 +78,7 @@ async fn confirmed<T, Read: Future<Output = Result<T>>>(
         match is_listed(store, path).await {
             Ok(true) if began.elapsed() < DENIED_FOR => {
                 // Most often it was made just after it was asked for.
-                sleep(began.elapsed().min(PAUSE)).await;
+                sleep(began.elapsed().clamp(Duration::from_millis(1), PAUSE)).await;
             }
             Ok(true) if gives_another(store, path, head).await => {
                 return Err(outage(Denied(path.clone()).into()));
