@@ -75,3 +75,17 @@ which each look decodes, and whose count of references is rewritten. Keeping tha
 time that can be measured in memory. What it did cost was those scans.
 
 **Two mistakes.** An import's steps were first put in pages too, which saved nothing. And a new name for a stamp broke the tests that rerun an old migration on new records.
+
+## On real processes
+
+`bench/settling.py --bundles 7000 --bundles-per-file 20 --tables 32 busy`, once each, on 8 cores of an overloaded machine. Both gave the right rows. The build
+before is optimised. The one after is a test build, with its assertions, and also has the scheduler's pages. So the times understate the gain, and are not these pages' alone.
+
+| The rerun | Before | After |
+|---|--:|--:|
+| Bundles a second | 2,007 | 5,598 |
+| The catalog's CPU for each, ms | 0.60 | 0.11 |
+| Both roles' state for each, with garbage, bytes | 776 | 118 |
+| The catalog's peak, MB | 700 | 464 |
+
+The workers took two thirds of the CPU afterwards. The targets of 25,000 a second and 50 bytes have not been shown on real processes.
