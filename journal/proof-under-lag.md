@@ -53,4 +53,7 @@ Which columns make a row?
 | All, but only when something was fixed | The newest bundle's input changes at every refresh, and an edit of a table between leaves no trace in the imports' stamps |
 | **All but the fractions that later blocks may change** | No row is known by a price. The promises list that as an assumption, since no import declares a key |
 
+Comparing values showed where a proof went missing, which counts had hidden. A recipe with updates had none, so a join to an integer total would have waited once it was updated. Its steps' claims are
+now chained. The oracle's stand-in for the planner had renamed the tables that claims name, and so had never proved anything.
+
 The price: under lag, a fix that only changes values of such a table needs `--allow-shrink` too, and a filter by a total waits if it also returns a count that has changed.

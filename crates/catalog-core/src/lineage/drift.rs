@@ -66,13 +66,18 @@ fn check(
     changing: &BTreeSet<TableId>,
 ) -> Drifts {
     let check = |Claim { looks_back, premises }: &Claim| {
-        let mut found = (if *looks_back { Drift::Falls } else { Drift::Fixed }, BTreeSet::new());
+        let mut found =
+            (if *looks_back { Drift::Falls } else { Drift::Fixed }, BTreeSet::<TableId>::new());
         for Given { table, stays } in premises {
-            let input = inputs.iter().find(|it| it.pin.name.to_string() == *table);
-            let drift = input.map_or(Drift::Unknown, |it| it.drift(stays));
-            if drift > Drift::Falls {
-                found.1.extend(input.map_or(changing.clone(), |it| [it.pin.id].into()));
+            // The steps of a recipe may have known two tables by one name.
+            let named = || inputs.iter().filter(|it| it.pin.name.to_string() == *table);
+            let drift = named().map(|it| it.drift(stays)).max();
+            match drift {
+                None => found.1.extend(changing),
+                Some(it) if it > Drift::Falls => found.1.extend(named().map(|it| it.pin.id)),
+                Some(_) => {}
             }
+            let drift = drift.unwrap_or(Drift::Unknown);
             found.0 = found.0.max(drift);
         }
         found

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::{Itertools, iproduct};
+use rebundle_model::flow::proof::{Claim, Given, Proof, Stays};
 use rebundle_model::flow::{Flow, Origin, Part};
+use rebundle_model::replay::StepSource;
 use rebundle_model::schema::Column;
 use rebundle_model::table::TablePin;
 
@@ -21,16 +23,23 @@ struct Traced {
 
 impl PreparedPass {
     /// From that of its `first` step, which reads so many of its `sources`. It is unknown but for its
-    /// arms, its meetings and where its values come from.
+    /// arms, its meetings, where its values come from, and what its steps prove together.
     pub fn flow(&self, first: (&Flow, usize), columns: &[Column], sources: &[TablePin]) -> Flow {
         let mut made = Traced::step(first.0, &(0..first.1).map(Traced::source).collect_vec());
+        let mut proof = first.0.proof.clone();
         for (update, flow) in self.updates.iter().zip_eq(&self.flows) {
             // Its own table is not among the pass's.
             let place = |pin: &TablePin| sources.iter().position(|it| it.id == pin.id);
-            let read = update.sources.iter().map(|it| {
-                let planned = it.readable.versions.first().and_then(|it| place(&it.pin));
-                planned.map_or_else(|| made.clone(), Traced::source)
-            });
+            let planned =
+                |it: &StepSource| it.readable.versions.first().and_then(|it| place(&it.pin));
+            let read = update
+                .sources
+                .iter()
+                .map(|it| planned(it).map_or_else(|| made.clone(), Traced::source));
+            let own = update.sources.iter().filter(|it| planned(it).is_none());
+            let own = own.map(|it| it.pin.name.to_string()).collect_vec();
+            let both = proof.zip(flow.as_ref().and_then(|it| it.proof.as_deref()));
+            proof = both.map(|(before, update)| after(&before, update, &own).into());
             let flow = Flow::or_unknown(flow.as_ref(), &update.columns, update.sources.len());
             made = Traced::step(&flow, &read.collect_vec());
         }
@@ -39,8 +48,27 @@ impl PreparedPass {
         for (name, column) in &mut flow.columns {
             column.from = made.origins(&Part::Column(name.clone()));
         }
-        Flow { bases: made.arms, meetings: made.meetings.into_iter().collect(), ..flow }
+        Flow { bases: made.arms, meetings: made.meetings.into_iter().collect(), proof, ..flow }
     }
+}
+
+/// What an `update` proves, if its `own` table has the rows of the step `before`.
+fn after(before: &Proof, update: &Proof, own: &[String]) -> Proof {
+    // No table has this name, so it is never taken to hold.
+    let unknown = Claim::given([&String::new()], Stays::Everything);
+    let through = |Claim { looks_back, premises }: &Claim| {
+        let (of_own, premises): (BTreeSet<Given>, _) =
+            premises.iter().cloned().partition(|it| own.contains(&it.table));
+        of_own.iter().fold(Claim { looks_back: *looks_back, premises }, |all, it| {
+            all.and(match &it.stays {
+                Stays::Rows => &before.rows,
+                Stays::Column(name) => before.columns.get(name).unwrap_or(&unknown),
+                Stays::Blocks | Stays::Everything => &unknown,
+            })
+        })
+    };
+    let columns = update.columns.iter().map(|(name, it)| (name.clone(), through(it))).collect();
+    Proof { rows: through(&update.rows), columns, filters: BTreeSet::new() }
 }
 
 impl Traced {

@@ -588,6 +588,21 @@ fn a_price_that_later_blocks_change_holds_up_no_function() {
 }
 
 #[test]
+fn an_update_leaves_a_join_to_totals_as_free_as_it_was() {
+    let cluster = with_totals("", &[]);
+    let sizes = "select block_number, size as n from late x left join m on x.k = m.k";
+    for (table, condition) in [("copied", "block_number >= 0"), ("filtered", "n < 9")] {
+        run(&cluster, sizes, &format!("--into {table}")).exits(0);
+        let update = format!("select block_number, n + 1 as n from {table} where {condition}");
+        run(&cluster, &update, &format!("--into {table}")).exits(0);
+    }
+    cluster.import_numbers("numbers", 0..4);
+    cluster.ok("refresh copied");
+    assert_eq!(cluster.numbers("copied"), numbers(0..3, |n| if n % 25 < 15 { 3 } else { 2 }));
+    keep_their_rows(&cluster, &["filtered"], "3000:4000");
+}
+
+#[test]
 fn an_edit_to_latest_rows_waits_for_a_source_that_lags_already() {
     let cluster = with_totals("", &[]);
     cluster.import_numbers("numbers", 0..4);

@@ -58,7 +58,12 @@ pub fn flow(sql: &str, sources: &[TablePin], whole: &[TablePin]) -> Flow {
         let flow = planner.check(&sql, sources, whole);
         planner.flows.insert(key.clone(), flow);
     }
-    planner.flows[&key].clone()
+    // A proof names its tables.
+    let mut flow = serde_json::to_string(&planner.flows[&key]).expect("it is plain data");
+    for (at, name) in names.iter().enumerate() {
+        flow = flow.replace(&format!("\"table{at}\""), &format!("\"{name}\""));
+    }
+    serde_json::from_str(&flow).expect("only names have changed")
 }
 
 impl Planner {
