@@ -19,6 +19,10 @@ for new blocks in doubt. And tables below may not read half-rewritten blocks.
 
 Only the scheduler knows whether an unfinished run is at work or has stopped, so it names those runs in each plan's question.
 
+The simulator found a hole in the first point. With a table's first run left out, a later one that had been cancelled seemed the first to ask for its blocks, and
+gave them its function. So such a run's claims let no refresh go beside the other (`run --appends`, seeds 533 and 1300).
+Of 4,000 seeds, three still fail by the simulator's own faults. In 2491 it misorders two swaps of one write. In 1533 and 2627 its last rerun names no `seq`, and is refused.
+
 ## The model
 
 `testing/oracle/models/refresh_beside_rerun.py` tries every order of three appends, two refreshes and a rerun on three bundles. The rule has no flaw in 20,338 states.

@@ -18,6 +18,7 @@ use futures::{StreamExt, stream};
 use rebundle_model::api::refresh::{RefreshStatus, Refreshed};
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::refresh::{Pass, PlanQuestion};
+use rebundle_model::schema::Columns;
 use rebundle_model::state::Change;
 use rebundle_model::{Problem, ProblemKind, RunId, StageName, TableName, UserName};
 use rebundle_node::{State, Turns, now};
@@ -449,7 +450,8 @@ impl Refreshes {
         Ok(())
     }
 
-    /// Sources that change during each check would keep a refresh from ever starting its run.
+    /// Sources that change during each check would keep a refresh from ever starting its run. Second tries
+    /// go one at a time, and are no use to a run that reads only imports.
     async fn submit(
         &self,
         machine: &Machine,
@@ -458,7 +460,9 @@ impl Refreshes {
         let submit = |it| self.core.call_on_run(Command::Submit(Box::new(it)));
         let outcome = submit(submission.clone()).await;
         if outcome.as_ref().is_err_and(|it| it.kind == ProblemKind::Outdated)
-            && let Submitted::Pass(_, pass) = &mut submission.work
+            && let Submitted::Pass(run, pass) = &mut submission.work
+            && let mut read = run.described.sources.iter().chain(&run.described.whole)
+            && read.any(|it| matches!(it.columns, Columns::Target(_)))
             && let Some(_pause) = self.verdicts.unless_fresh(&machine.listener, pass.table()).await
         {
             pass.let_trail();

@@ -14,7 +14,9 @@ impl Oracle {
     pub fn planned(&self, question: &PlanQuestion, plan: &RefreshPlan) -> Verdict {
         let mut pins = question.imports.iter().zip(&plan.imports);
         ensure!(pins.all(|(was, is)| was.version <= is.version), Promise::P7, "a pin went back");
-        for fresh in plan.tables.iter().filter(|it| it.stale == 0) {
+        for fresh in
+            plan.tables.iter().filter(|it| it.stale == 0 && !question.served.contains(&it.id))
+        {
             let table =
                 self.tables.values().find(|it| it.name == fresh.name).expect("it exists").id;
             for (_, swaps) in self.swaps.range((table, BundleId(0))..=(table, BundleId(u64::MAX))) {
@@ -95,6 +97,13 @@ impl Oracle {
         let cedes = holder.is_some_and(|it| it.beside.contains(&opened.seq));
         self.refresh_events.extend(cedes.then_some(RefreshEvent::Ceded));
         cedes
+    }
+
+    /// Whether the job's bundle has blocks that were appended after its run had pinned its source.
+    pub(super) fn is_behind_an_append(&self, id: &JobId) -> bool {
+        let run = &self.runs[&id.run];
+        let mut writers = self.history(run.opened.table, id.bundle).iter();
+        writers.any(|it| self.runs[&it.by.run].source().version > run.source().version)
     }
 
     /// Whether a refresh has made the job's bundle from later input.

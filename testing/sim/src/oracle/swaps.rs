@@ -329,6 +329,9 @@ impl Oracle {
             (Outcome::Superseded { .. }, _) => self.check_superseded(id)?,
             (Outcome::Conflicted { .. }, _)
                 if self.may_be_outgrown(id) || self.is_behind_a_refresh(id) => {}
+            (Outcome::Conflicted { reason }, _)
+                if reason.starts_with("the input lacks blocks") && self.is_behind_an_append(id) => {
+            }
             (Outcome::Conflicted { .. }, _) => self.check_conflicted(id)?,
             (Outcome::Failed { .. }, Manifest::Files(files) | Manifest::Digested { files, .. }) => {
                 ensure!(

@@ -176,7 +176,9 @@ impl Company {
             return Some(REMOVAL);
         }
         let (reruns, has) = (writers.reruns(), node.bases.bundles(&every_bundle(), |_| true));
-        let claims = recipes.bundles.iter().filter(|it| !reruns.contains(&it.0[0])).map(|it| it.1);
+        // Without the reruns, a later run that has stopped may seem the first to have asked for their blocks.
+        let stands = |run| !recipes.unfinished.contains(run) || Some(run) < reruns.first();
+        let claims = recipes.bundles.iter().filter(|it| stands(&it.0[0])).map(|it| it.1);
         let claimed = BundleSet::covering(claims.flat_map(BundleSet::ranges).copied());
         let end = has.ranges().last().map_or(0, |it| it.end);
         reruns.iter().find_map(|&run| {
