@@ -26,7 +26,7 @@ use crate::state::paged::pages_of;
 use crate::state::records::{
     Content, Held, Job, Jobs, Progress, Run, Standing, StepKind, Table, TableKind, files_of,
 };
-use crate::state::store::Typed;
+use crate::state::store::{Changing, Typed};
 use crate::state::summaries::Extent;
 use crate::state::txn::Txn;
 use crate::state::{keys, load, summaries};
@@ -370,8 +370,8 @@ impl<'t, 'a> CommitTxn<'t, 'a> {
 
 /// Reads the records that deciding these jobs will read, so that a store's cache has them by then.
 pub fn read_ahead(records: &dyn Records, commits: &[Commit], asks: &[JobId]) -> Result<()> {
-    let in_flight = VecDeque::new();
-    let mut txn = Txn::new(UnixMillis::default(), records, &in_flight);
+    let (records, in_flight) = (Changing(records), VecDeque::new());
+    let mut txn = Txn::new(UnixMillis::default(), &records, &in_flight);
     CommitTxn::load(&mut txn, Sabotaged::default(), commits, asks).map(drop)
 }
 

@@ -48,6 +48,24 @@ impl Records for BTreeMap<String, Vec<u8>> {
     }
 }
 
+/// For a reader beside the loop that has no snapshot. Writes may land between its reads, so records that
+/// disagree prove no damage.
+pub(crate) struct Changing<'a>(pub &'a dyn Records);
+
+impl Records for Changing<'_> {
+    fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
+        self.0.get_many(keys)
+    }
+
+    fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {
+        self.0.scan(range, limit)
+    }
+
+    fn damaged(&self, evidence: String) -> Problem {
+        Problem::unavailable(evidence)
+    }
+}
+
 /// Names one record.
 pub(crate) trait Address: Clone {
     type Record;

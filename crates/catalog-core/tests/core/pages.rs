@@ -5,7 +5,7 @@ use std::ops::Range;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rebundle_catalog_core::{read, thresholds};
+use rebundle_catalog_core::{read, read_ahead, thresholds};
 use rebundle_model::catalog_link::{Commit, JobAnswer};
 use rebundle_model::digest::RowDigest;
 use rebundle_model::job::Manifest;
@@ -157,6 +157,20 @@ fn an_unchanged_bundle_keeps_a_few_bytes_and_still_tells_its_files() {
     for bundle in [0, 2999] {
         let files = |run| read::job(&catalog.state, &job(run, bundle)).unwrap().files;
         assert_eq!((files("first").len(), files("third")), (1, files("first")));
+    }
+}
+
+#[test]
+fn reading_ahead_takes_no_write_that_lands_meanwhile_for_damage() {
+    let mut catalog = Harness::new();
+    ["first", "second", "third"].into_iter().for_each(|run| _ = catalog.open(run, "swaps", 0..1));
+    let kept = |run| Commit { job: job(run, 0), manifest: Manifest::Unchanged(digest(5)) };
+    let commits = [catalog.with_rows(job("first", 0), 5), kept("second")];
+    assert_eq!(catalog.commit_all(&commits), [5, 5].map(committed));
+    for late in ["paged-jobs/first/", "jobs/first/"] {
+        let mut seen = catalog.state.records.clone();
+        seen.retain(|key, _| !key.starts_with(late));
+        assert!(read_ahead(&seen, &[kept("third")], &[]).is_err(), "{late}");
     }
 }
 
