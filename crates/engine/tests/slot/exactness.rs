@@ -478,7 +478,7 @@ fn what_would_give_other_rows_than_it_asks_for_is_refused() {
         (format!("{blocks} WHERE id + 100000000000000000001 > 0"), "100000000000000000001"),
         (format!("{blocks} WHERE id > 1 * -9223372036854775809"), "9223372036854775809"),
         (format!("{blocks} WHERE id / 10^18 > 1"), "`^`"),
-        (format!("{blocks} WHERE reverse(data) = kind"), "takes text"),
+        (format!("{blocks} WHERE reverse(data) = kind"), "is compared with the text"),
         (format!("{blocks} WHERE lpad(data, 32) = ''"), "takes text"),
         (format!("{blocks} WHERE '0x' || data = kind"), "takes text"),
         (format!("{blocks} WHERE concat('0x', data) = kind"), "takes text"),
