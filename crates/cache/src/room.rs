@@ -11,8 +11,8 @@ use crate::blocks::BLOCK_BYTES;
 
 pub const FILE_NAME: &str = "room";
 const UNIT_BYTES: u64 = BLOCK_BYTES;
-/// It allows for 256 TiB.
-const FULL: u64 = 1 << 36;
+/// It allows for 4 GiB between two sweeps. The file is sparse, but a copy of it may not be.
+const FULL: u64 = 1 << 20;
 
 /// In bytes.
 pub fn left(folder: &Path) -> u64 {
@@ -36,7 +36,22 @@ pub fn take(folder: &Path, bytes: u64) -> bool {
 /// A new file each time, or what was appended would stay on the disk. Returns what is left now.
 pub fn set(folder: &Path, bytes: u64) -> io::Result<u64> {
     let draft = folder.join(FILE_NAME).with_extension("new");
-    File::create(&draft)?.set_len(FULL.saturating_sub(bytes / UNIT_BYTES))?;
+    let units = FULL.min(bytes / UNIT_BYTES);
+    File::create(&draft)?.set_len(FULL - units)?;
     fs::rename(draft, folder.join(FILE_NAME))?;
-    Ok(bytes / UNIT_BYTES * UNIT_BYTES)
+    Ok(units * UNIT_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_file_is_small_however_much_room_there_is() {
+        let folder = tempfile::tempdir().unwrap();
+        for bytes in [0, 1 << 30, u64::MAX] {
+            assert_eq!(set(folder.path(), bytes).unwrap(), left(folder.path()));
+            assert!(fs::metadata(folder.path().join(FILE_NAME)).unwrap().len() <= 1 << 20);
+        }
+    }
 }
