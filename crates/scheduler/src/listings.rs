@@ -80,7 +80,12 @@ impl Listings {
             let (listing, rows) = self.catalogs.listing(key, &self.token).await?;
             Ok((Arc::new(listing), rows))
         };
-        self.cache.try_get_with(key, ask).await
+        let listed = self.cache.try_get_with(key, ask).await?;
+        // A proof or a declaration changes what is said of these files.
+        if listed.0.files.iter().any(|it| it.origin.is_unverified) {
+            self.cache.invalidate(&key).await;
+        }
+        Ok(listed)
     }
 }
 

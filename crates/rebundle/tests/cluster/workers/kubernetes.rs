@@ -96,7 +96,9 @@ fn a_worker_has_no_more_slots_than_its_memory_holds() {
     let settings = std::fs::read_to_string(cluster.path("cluster/nodes/worker-1.toml")).unwrap();
     cluster.write("pod.toml", settings.replace("slots = 1\n", ""));
     let cores = std::thread::available_parallelism().unwrap().get() as u32;
-    for (share, more, slots) in [(4, "", cores.min(2)), (1, "", 1), (1, "--slots 3", 3)] {
+    // The worker itself takes some of one share, and its inspections two more.
+    let cases = [(5, "", cores.min(2)), (4, "", 1), (1, "", 1), (1, "--slots 3", 3)];
+    for (share, more, slots) in cases {
         let each = memory_limit().as_u64() / share;
         let worker =
             cluster.spawn(&format!("worker --config pod.toml --slot-memory {each} {more}"));
