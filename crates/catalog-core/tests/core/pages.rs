@@ -166,7 +166,7 @@ fn reading_ahead_takes_no_write_that_lands_meanwhile_for_damage() {
     ["first", "second", "third"].into_iter().for_each(|run| _ = catalog.open(run, "swaps", 0..1));
     let kept = |run| Commit { job: job(run, 0), manifest: Manifest::Unchanged(digest(5)) };
     let commits = [catalog.with_rows(job("first", 0), 5), kept("second")];
-    assert_eq!(catalog.commit_all(&commits), [5, 5].map(committed));
+    commits.iter().for_each(|it| assert_eq!(catalog.commit(it), committed(5)));
     for late in ["paged-jobs/first/", "jobs/first/"] {
         let mut seen = catalog.state.records.clone();
         seen.retain(|key, _| !key.starts_with(late));
