@@ -53,6 +53,14 @@ spaces showed only in `TRY_CAST`, which gave it away. They are separate queries 
 
 **Trino is wrong once.** Version 434 counts every row for `count(DISTINCT 2)`. We give 1, and the generator avoids it.
 
+## How much it takes
+
+Spellbook's 7,481 models were rendered with plain Jinja, which failed on 169. Of the rest, 6,844 parse and call only functions that the dialect has:
+91% of all, where the default dialect had 56%. Both are ceilings, since the models' sources have no types to check. The largest gaps were
+`format` and `toBase58`, which have been added since, and Dune's table functions and `MATCH_RECOGNIZE`, which have not.
+
+Programs have not been timed against their twins in the default dialect.
+
 ## What no judge saw
 
 Dune's additions follow its documentation. It does not say what `-x` of a `UINT256` is (taken as `INT256`), how a double rounds to one, what type an

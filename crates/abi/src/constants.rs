@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use datafusion::error::Result;
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, Value};
-use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::dialect::{Dialect, GenericDialect};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
@@ -18,7 +18,12 @@ const MAX_DECIMAL_DIGITS: usize = 76;
 /// The parser ends a number at the first character that is no digit, and takes the rest for an
 /// alias. So this joins `1_000` again, and refuses `10k`, `0XA0` and `0x0xa0`.
 pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
-    let all = Tokenizer::new(&GenericDialect, text).tokenize_with_location();
+    tokenize_in(&GenericDialect, text)
+}
+
+/// The same, with the comments and the quotes of another `dialect`.
+pub fn tokenize_in(dialect: &dyn Dialect, text: &str) -> Result<Vec<TokenWithSpan>> {
+    let all = Tokenizer::new(dialect, text).tokenize_with_location();
     let mut tokens: Vec<TokenWithSpan> = Vec::new();
     for next in all.map_err(ParserError::from)? {
         let is_name = matches!(tokens[..], [.., TokenWithSpan { token: Token::Period, .. }, _]);

@@ -47,7 +47,7 @@ use datafusion::prelude::SessionContext;
 use datafusion::sql::parser::Statement;
 use rebundle_model::Problem;
 
-pub use constants::{keep_wide_numbers, tokenize};
+pub use constants::{keep_wide_numbers, tokenize, tokenize_in};
 pub use leaves::Leaves;
 pub use listing::{Listed, list};
 pub use planner::PICKING;

@@ -100,8 +100,11 @@ impl Select {
             TableName::checked_namespace(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE))?;
         let text = &as_shown(text);
         let patches = Patches::of(text)?;
-        let tokens = rebundle_abi::tokenize(text).map_err(problem)?;
-        size::parsing(tokens, |tokens| match dialect {
+        let tokens = match dialect {
+            Dialect::Default => rebundle_abi::tokenize(text),
+            Dialect::Trino => rebundle_abi::tokenize_in(&rebundle_trino::Trino, text),
+        };
+        size::parsing(tokens.map_err(problem)?, |tokens| match dialect {
             Dialect::Default => Self::of_tokens(tokens, params, namespace.to_string(), patches),
             Dialect::Trino => Self::in_trino(tokens, params, namespace.to_string(), patches),
         })

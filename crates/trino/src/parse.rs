@@ -11,7 +11,7 @@ use itertools::Itertools;
 /// The last argument of a call that had `OMIT QUOTES`. No name has capitals once it is prepared.
 pub const OMIT_QUOTES: &str = "OMIT QUOTES";
 
-/// Takes tokens that are [`prepare`]d.
+/// Its comments do not nest. Its parser takes tokens that are [`prepare`]d.
 #[derive(Debug)]
 pub struct Trino;
 
@@ -54,6 +54,10 @@ impl Dialect for Trino {
     }
 
     fn supports_parens_around_table_factor(&self) -> bool {
+        true
+    }
+
+    fn supports_unicode_string_literal(&self) -> bool {
         true
     }
 

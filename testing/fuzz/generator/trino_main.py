@@ -140,9 +140,10 @@ def work(binaries: Path, count: int, port: int | None, seed: int) -> Tally:
             batch = texts[start : start + BATCH]
             for sql, outcome in zip(batch, product.answer(batch), strict=True):
                 expected = answer(Trino(port), tables, sql) if port else recorded[_key(seed, sql)]
-                agreed = tally.total("agreed")
+                passed = tally.total("agreed") + tally.total("Trino failed")
                 wrong = judge(sql, outcome, expected, tally)
-                if wrong or (sql in MODELS and tally.total("agreed") == agreed):
+                has_run = tally.total("agreed") + tally.total("Trino failed") > passed
+                if wrong or (sql in MODELS and not has_run):
                     tally.add("wrong")
                     print(f"WRONG --seed {seed}: {wrong or outcome}\n  {sql}\n", flush=True)
     return tally

@@ -38,8 +38,8 @@ pub const OVERLOADS: &[Overload] = &[
             |_| Failure::Unsupported(format!("'{:.100}' is not plain base 64", it[0].text()));
         ok(STANDARD_PAD_INDIFFERENT.decode(it[0].text()).map_err(unknown)?)
     }),
-    ("to_base58", "varbinary -> varchar", |it| to_base58(it[0].bytes())),
-    ("from_base58", "varchar -> varbinary!", |it| from_base58(it[0].text())),
+    ("to_base58 tobase58", "varbinary -> varchar", |it| to_base58(it[0].bytes())),
+    ("from_base58 frombase58", "varchar -> varbinary!", |it| from_base58(it[0].text())),
     ("md5", "varbinary -> varbinary", |it| ok(&md5::Md5::digest(it[0].bytes())[..])),
     ("sha1", "varbinary -> varbinary", |it| ok(&sha1::Sha1::digest(it[0].bytes())[..])),
     ("sha256", "varbinary -> varbinary", |it| ok(&sha2::Sha256::digest(it[0].bytes())[..])),

@@ -1,4 +1,4 @@
-//! Functions of JSON. Their paths are constants, of members and items only.
+//! Functions of JSON. Their paths are of members and items only.
 
 use std::sync::LazyLock;
 
@@ -9,7 +9,7 @@ use super::json_text::{Json, Members, Parser, is_whole};
 use super::{Overload, fitted, is, misused};
 use crate::expr::{Expr, Operation};
 use crate::types::{BIGINT, Type, VARCHAR};
-use crate::value::{Outcome, Value, fail, ok};
+use crate::value::{Failure, Outcome, Value, fail, ok};
 use crate::{Result, unsupported};
 
 pub const NAMES: &str = "json_extract json_extract_scalar json_query json_size json_value";
@@ -57,15 +57,13 @@ fn steps(path: &str, is_standard: bool) -> Option<Vec<(String, bool)>> {
     Some(steps)
 }
 
-fn path<'a>(name: &str, arguments: &'a [Expr]) -> Result<&'a str> {
+/// If it is a constant.
+fn path<'a>(name: &str, arguments: &'a [Expr]) -> Result<Option<&'a str>> {
     match arguments {
         [json, path]
             if path.ty == VARCHAR && is(json, |it| matches!(it, Type::Varchar(_) | Type::Json)) =>
         {
-            path.known().map_or_else(
-                || unsupported("a path of JSON that is no constant"),
-                |it| Ok(it.text()),
-            )
+            Ok(path.known().map(Value::text))
         }
         _ => misused(name, arguments),
     }
@@ -85,9 +83,16 @@ pub fn call(name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
         }
         _ => return json_query(name, arguments.to_vec(), false).map(Some),
     };
-    let path = path(name, arguments)?;
-    let Some(steps) = steps(path, false) else { return unsupported(format!("the path '{path}'")) };
+    let known = match path(name, arguments)?.map(|path| (path, steps(path, false))) {
+        Some((path, None)) => return unsupported(format!("the path '{path}'")),
+        known => known.and_then(|it| it.1),
+    };
     let kernel = move |it: &[Value]| {
+        let computed = known.is_none().then(|| steps(it[1].text(), false)).flatten();
+        let Some(steps) = known.as_ref().or(computed.as_ref()) else {
+            let cause = format!("the path '{:.100}' is not of members and items", it[1].text());
+            return Err(Failure::Unsupported(cause));
+        };
         let mut parser = Parser(it[0].text());
         let is_there = steps.iter().try_for_each(|(key, _)| parser.enter(key));
         ok(is_there
@@ -107,7 +112,9 @@ fn scalar(json: &Json) -> Option<String> {
 
 /// The standard's `json_query` and `json_value`, which give null for any error.
 pub fn json_query(name: &str, arguments: Vec<Expr>, omits_quotes: bool) -> Result<Expr> {
-    let path = path(name, &arguments)?;
+    let Some(path) = path(name, &arguments)? else {
+        return unsupported(format!("`{name}` of a path that is no constant"));
+    };
     let (mode, rest) = path.trim().split_once(' ').unwrap_or_default();
     let (is_lax, steps) = (mode.eq_ignore_ascii_case("lax"), steps(rest.trim_start(), true));
     let Some(steps) = steps.filter(|_| is_lax || mode.eq_ignore_ascii_case("strict")) else {

@@ -5,6 +5,7 @@ mod bytes;
 mod casts;
 mod comparisons;
 mod exact;
+mod format;
 mod json;
 mod json_casts;
 mod json_text;
@@ -42,10 +43,11 @@ type Generic = fn(&str, &[Expr]) -> Result<Option<Expr>>;
 
 const OVERLOADS: [&[Overload]; 5] =
     [numbers::OVERLOADS, text::OVERLOADS, bytes::OVERLOADS, times::OVERLOADS, json::OVERLOADS];
-const GENERICS: [(&str, Generic); 9] = [
+const GENERICS: [(&str, Generic); 10] = [
     (comparisons::NAMES, comparisons::call),
     (numbers::NAMES, numbers::call),
     (text::NAMES, text::call),
+    (format::NAMES, format::call),
     (bytes::NAMES, bytes::call),
     (patterns::NAMES, patterns::call),
     (times::NAMES, times::call),

@@ -4,7 +4,7 @@ use num_bigint::BigInt;
 use num_traits::{Signed, Zero};
 
 use super::casts::{coerce, float};
-use super::exact::{Exact, WORD, rounded_quotient, ten_to};
+use super::exact::{Exact, WORD, integer, rounded_quotient, ten_to};
 use super::{Overload, arithmetic, fitted};
 use crate::Result;
 use crate::expr::{Expr, Operation};
@@ -35,6 +35,17 @@ pub const OVERLOADS: &[Overload] = &[
     ("bitwise_or", "bigint, bigint -> bigint", |it| ok(it[0].int() | it[1].int())),
     ("bitwise_xor", "bigint, bigint -> bigint", |it| ok(it[0].int() ^ it[1].int())),
     ("bitwise_not", "bigint -> bigint", |it| ok(!it[0].int())),
+    ("bit_count", "bigint, bigint -> bigint", |it| match it[1].int() {
+        bits @ 2..=64 => {
+            integer(it[0].int().into(), bits as u8)?;
+            ok(i64::from((it[0].int() << (64 - bits)).count_ones()))
+        }
+        _ => fail("`bit_count` takes from 2 to 64 bits"),
+    }),
+    ("bit_count", "uint256, bigint -> bigint", |it| match it[1].int() {
+        256 => ok(it[0].bytes().iter().map(|it| i64::from(it.count_ones())).sum::<i64>()),
+        _ => Err(Failure::Unsupported("`bit_count` of a uint256 takes 256 bits".into())),
+    }),
     ("from_base", "varchar, bigint -> bigint!", |it| {
         let number = i64::from_str_radix(it[0].text(), radix(&it[1])?);
         number

@@ -41,6 +41,7 @@ async fn words_and_bytes_follow_dune() {
             "bitwise_and(u, 255) + bitwise_right_shift(u, n) + bitwise_left_shift(u, 1)",
             Some("2357"),
         ),
+        ("format('%,d', u * bit_count(u, 256))", Some("6,000")),
         ("bitwise_right_shift_arithmetic(s, 1)", Some("-4")),
         ("bitwise_not(u - u)", Some(MOST)),
         ("array_sort(ARRAY[u, s, 0])[1] + element_at(ARRAY[s], 1)", Some("-14")),

@@ -8,6 +8,7 @@ async fn the_rest_is_refused_before_any_row() {
     for (sql, cause) in [
         ("SELECT random()", "the function `random`"),
         ("SELECT hex(0x01)", "the function `hex`"),
+        ("SELECT format('%x', 1)", "`format`"),
         ("SELECT 1::BIGINT", "not supported"),
         ("SELECT 1 << 2", "not supported|Expected|No infix"),
         ("SELECT 0x123", "pairs of hex digits"),
