@@ -51,6 +51,9 @@ The kernels were written from Trino's documentation and 23 probes. Of the first 
 `CASE WHEN TRY(x) IS NOT NULL THEN x END`. Trino computed the shared `x` first, so all 90 or so such queries failed, and passed by failing here too. The decimal's
 spaces showed only in `TRY_CAST`, which gave it away. They are separate queries now, and found three more differences.
 
+On twelve new seeds, 3,000 generated queries and twenty models gave no wrong answer in any way of running them. Trino failed on 7, and 81 were
+answered only by `query`, since a run needs a block column. Trino took about a second for each on a busy machine, which is why there were no more.
+
 **Trino is wrong once.** Version 434 counts every row for `count(DISTINCT 2)`. We give 1, and the generator avoids it.
 
 ## How much it takes

@@ -15,6 +15,7 @@ const MAX_LISTED_COLUMNS: usize = 40;
 
 pub const MANUAL_HINT: &str =
     "the dialect is DataFusion's: https://datafusion.apache.org/user-guide/sql/";
+const RANGE_HINT: &str = "cast it to a type that holds it, or leave its row out";
 pub const FILES_HINT: &str = "SQL reads tables by name, as `name` or `namespace.name`; \
                               `rebundle import` makes a table of Parquet files";
 
@@ -92,6 +93,7 @@ pub fn problem(error: DataFusionError) -> Problem {
             let help = diagnostic.and_then(|d| d.helps.first()).map(|help| help.message.as_str());
             let hint = match (rest.trim(), help) {
                 ("", Some(help)) => help,
+                ("", None) if message.contains("is out of range for") => RANGE_HINT,
                 ("", None) => MANUAL_HINT,
                 (rest, _) => rest.trim_start_matches("hint: "),
             };

@@ -71,7 +71,7 @@ impl Select {
 
     /// The query that gives one expression for each row of a `table`. Positions in errors are those of the `text`.
     pub fn of_expression(text: &str, table: &str) -> Result<Self, Problem> {
-        let tokenize = |text: &str| rebundle_abi::tokenize(text).map_err(problem);
+        let tokenize = |text: &str| tokenize(text, Dialect::Default);
         let unplaced = |text: &str| {
             tokenize(text)
                 .map(|all| all.into_iter().map(|it| TokenWithSpan::wrap(it.token)).collect_vec())
@@ -100,11 +100,7 @@ impl Select {
             TableName::checked_namespace(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE))?;
         let text = &as_shown(text);
         let patches = Patches::of(text)?;
-        let tokens = match dialect {
-            Dialect::Default => rebundle_abi::tokenize(text),
-            Dialect::Trino => rebundle_abi::tokenize_in(&rebundle_trino::Trino, text),
-        };
-        size::parsing(tokens.map_err(problem)?, |tokens| match dialect {
+        size::parsing(tokenize(text, dialect)?, |tokens| match dialect {
             Dialect::Default => Self::of_tokens(tokens, params, namespace.to_string(), patches),
             Dialect::Trino => Self::in_trino(tokens, params, namespace.to_string(), patches),
         })
@@ -255,6 +251,14 @@ impl Select {
             false => self.query.clone(),
         })
     }
+}
+
+pub(crate) fn tokenize(text: &str, dialect: Dialect) -> Result<Vec<TokenWithSpan>, Problem> {
+    let tokens = match dialect {
+        Dialect::Default => rebundle_abi::tokenize(text),
+        Dialect::Trino => rebundle_abi::tokenize_in(&rebundle_trino::Trino, text),
+    };
+    tokens.map_err(problem)
 }
 
 fn only_query(parser: DFParserBuilder) -> Result<ast::Statement, Problem> {

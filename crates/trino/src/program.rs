@@ -116,8 +116,16 @@ impl ScalarUDFImpl for Program {
             inputs.extend(readers.iter().map(|it| it.get(row)));
             values.push(match self.body.evaluate(&inputs, &mut variables) {
                 Ok(value) => value.into_owned(),
-                Err(Failure::Invalid(cause) | Failure::Unsupported(cause)) => {
-                    return Err(exec_datafusion_err!("{cause}"));
+                Err(failure) => {
+                    let (cause, hint) = match failure {
+                        Failure::Invalid(cause) => {
+                            (cause, "`TRY(...)` gives null for such a value")
+                        }
+                        Failure::Unsupported(cause) => {
+                            (cause, "leave such rows out, or test for them with CASE")
+                        }
+                    };
+                    return Err(exec_datafusion_err!("{cause}\nhint: {hint}"));
                 }
             });
         }

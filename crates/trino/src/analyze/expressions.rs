@@ -51,9 +51,9 @@ impl Analyzer<'_> {
         let mut tests = Vec::new();
         for test in chain(condition, &BinaryOperator::And) {
             tests.push(match test {
-                ast::Expr::InSubquery { expr, subquery, negated: false } => {
-                    self.in_subquery(expr, subquery, true, scope).map_err(|it| placed(it, expr))?
-                }
+                ast::Expr::InSubquery { expr, subquery, negated: false } => self
+                    .among_rows(expr, "IN", subquery, true, scope)
+                    .map_err(|it| placed(it, expr))?,
                 _ => as_condition(self.test(test, scope)?),
             });
         }
@@ -159,6 +159,14 @@ impl Analyzer<'_> {
             }
             Tuple(fields) => Ok(functions::row(self.exprs(fields, scope)?)),
             Array(ast::Array { elem, named: true }) => array(self.exprs(elem, scope)?),
+            AnyOp { left, compare_op, right, .. } | AllOp { left, compare_op, right }
+                if let Subquery(query) = &**right
+                    && ["=", "<>", "<", "<=", ">", ">="].contains(&&*compare_op.to_string()) =>
+            {
+                let test =
+                    format!("{compare_op} {}", if let AnyOp { .. } = expr { "ANY" } else { "ALL" });
+                self.among_rows(left, &test, query, false, scope)
+            }
             Function(function) => self.function(function, scope),
             Subquery(_) | Exists { .. } | InSubquery { .. } => self.subquery(expr, scope),
             _ => self.special_call(expr, scope),
@@ -226,7 +234,7 @@ impl Analyzer<'_> {
     fn subquery(&mut self, expr: &ast::Expr, scope: &Scope) -> Result<Expr> {
         let (test, negated) = match expr {
             ast::Expr::InSubquery { expr, subquery, negated } => {
-                (self.in_subquery(expr, subquery, false, scope)?, negated)
+                (self.among_rows(expr, "IN", subquery, false, scope)?, negated)
             }
             ast::Expr::Exists { subquery, negated } => {
                 let rows = self.query(subquery, scope, false)?;
@@ -251,10 +259,11 @@ impl Analyzer<'_> {
         Ok(if *negated { not(test) } else { test })
     }
 
-    /// With `keeps_rows`, null may stand for false.
-    fn in_subquery(
+    /// The `test` is `IN`, or one such as `> ALL`. With `keeps_rows`, null may stand for false.
+    fn among_rows(
         &mut self,
         value: &ast::Expr,
+        test: &str,
         query: &ast::Query,
         keeps_rows: bool,
         scope: &Scope,
@@ -270,9 +279,10 @@ impl Analyzer<'_> {
         let mut is_changed = false;
         for (value, output) in values.into_iter().zip(&rows.outputs).filter(|_| is_whole) {
             let (both, _) = unify(vec![value, output.read(&alias)], "IN")?;
-            let test = compare("=", both[0].clone(), both[1].clone())?;
+            let operator = test.split_once(' ').map_or("=", |it| it.0);
+            let pair = compare(operator, both[0].clone(), both[1].clone())?;
             let both =
-                if is_plain(&both[0]) { both } else { as_condition(test).operands().to_vec() };
+                if is_plain(&both[0]) { both } else { as_condition(pair).operands().to_vec() };
             if !keeps_rows && !is_plain(&both[0]) {
                 sides[0].clear();
                 break;
@@ -284,7 +294,7 @@ impl Analyzer<'_> {
         }
         if sides[0].is_empty() {
             return unsupported(format!(
-                "`{value} IN (SELECT ...)`, of these columns and in this place"
+                "`{value} {test} (SELECT ...)`, of these columns and in this place"
             ))
             .map_err(|it| it.hint("write `EXISTS` or `NOT EXISTS`"));
         }
@@ -293,7 +303,7 @@ impl Analyzer<'_> {
             true => format!("SELECT {items} FROM ({}) AS {alias}", rows.sql),
             false => rows.sql,
         };
-        Ok(Expr::sql(format!("(({values}) IN ({sql}))"), Type::Boolean, Layout::Usual))
+        Ok(Expr::sql(format!("(({values}) {test} ({sql}))"), Type::Boolean, Layout::Usual))
     }
 }
 

@@ -26,7 +26,7 @@ async fn the_rest_is_refused_before_any_row() {
         ("SELECT json_query('[]', 'lax $[*]')", "the path"),
         ("SELECT 1e0 NOT IN (SELECT 2e0)", "IN (SELECT"),
         ("SELECT 1 WHERE (1, 2) NOT IN (SELECT 1, 2)", "IN (SELECT"),
-        ("SELECT 1 = ANY (SELECT 1)", "not supported"),
+        ("SELECT 1e0 > ANY (SELECT 1)", "> ANY (SELECT"),
         ("SELECT transform(ARRAY[1], x -> (SELECT x))", "a lambda's variable"),
         ("SELECT 1 EXCEPT ALL SELECT 1", "EXCEPT ALL"),
         ("WITH RECURSIVE r(n) AS (SELECT 1) SELECT * FROM r", "WITH RECURSIVE"),
