@@ -48,7 +48,9 @@ fn parse(text: &str, language: Language) -> Result<TableOptions, Problem> {
         }
         let comment = line.strip_prefix(mark);
         is_leading &= comment.is_some() || line.is_empty();
-        let Some(given) = comment.and_then(|it| it.trim_start().strip_prefix("rebundle:")) else {
+        let labelled = comment.and_then(|it| it.split_once(':'));
+        let Some((_, given)) = labelled.filter(|it| it.0.trim().eq_ignore_ascii_case("rebundle"))
+        else {
             continue;
         };
         if !is_leading {
@@ -92,7 +94,7 @@ mod tests {
     #[test]
     fn options_come_from_all_leading_comments() {
         let sql = "/* A licence,\n   in two lines. */\n\n-- Why.\n--rebundle: --abi a.json\n\
-                   -- rebundle: --abi 'b c.json'\nselect 1";
+                   -- Rebundle : --abi 'b c.json'\nselect 1";
         let python = "#!/usr/bin/env python\n# rebundle: --abi a.json --abi 'b c.json'\nimport x";
         for (text, language) in [(sql, Language::Sql), (python, Language::Python)] {
             assert_eq!(parse(text, language).unwrap().abi, ["a.json", "b c.json"].map(Path::new));
