@@ -232,7 +232,8 @@ fn a_part_of_a_large_row_group_fetches_only_its_pages_and_checks_them() {
     }
     runs[1].inputs[0][0].origin.chunk_crcs[5..].iter_mut().for_each(|it| *it ^= 1);
     let ending = part(&mut slot, &runs[1], 70_001, 70_002, false).ending;
-    assert!(matches!(&ending, Ending::Failed(it) if it.cause.contains("checksum")), "{ending:?}");
+    let Ending::Failed(failure) = ending else { panic!("{ending:?}") };
+    assert!(failure.detail.unwrap().contains("fails the checksum"));
 }
 
 #[test]
