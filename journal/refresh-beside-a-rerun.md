@@ -59,3 +59,13 @@ an earlier refresh owes a table that work, later ones make only its new blocks, 
 **`run` waits for the catching up,** by a refresh of just those bundles. Without that, `run && query` would show the old function in the newest blocks.
 
 **A failure beside a rerun does not block the table,** but makes it wait. The rerun may be the very fix for that failure.
+
+## Open
+
+Three seeds fail, and tests pin their exact outcomes. Every other seed of those tests must hold.
+
+| Seed | What happens | By reading |
+|---|---|---|
+| Oracle 2000000105 | A rerun cedes its only bundle and is done. After a `resume` of it, the model expects the older function, and the product keeps the rerun's | The model may forget a run that committed nothing |
+| Oracle 2000000159 | After two reorgs, a table two below the rerun is `extended`, with rows that none of the models has | Not traced |
+| Simulator 105, with refreshes | A refresh makes a bundle with the function of a first run that stopped. An older run then opens, is superseded there, and the bundle has no mark | Letting the judge accept that only moved the failure: the next refresh changes the bundle's function. So the product is at fault, and the judge is as it was |

@@ -16,6 +16,8 @@ const SETS: usize = 1 << 14;
 /// How far down a scan's queue a worker looks for one of its own.
 const LOOKS_PER_WORKER: usize = 32;
 const MAX_LOOKS: usize = 4096;
+/// So many of a run's last bundles, for each slot, keep their order.
+const LAST_PER_SLOT: u64 = 1;
 /// In a larger fleet, a worker would seldom find one within those.
 const MAX_WORKERS: usize = 1000;
 
@@ -86,6 +88,11 @@ impl Scheduler {
         let (homes, fitness) = (&self.fleet.homes, &lead.record.fitness);
         let is_begun = lead.jobs.get(&next).is_some_and(|job| job.attempts > 0);
         if !homes.are_used() || is_begun || fitness.is_choosy(self.now.tick) {
+            return None;
+        }
+        // The last ones go by cost alone, or a long task would start late and keep slots waiting.
+        let slots = homes.workers.values().map(|it| u64::from(*it)).sum::<u64>();
+        if self.scans.needed_by(lead) < LAST_PER_SLOT * slots {
             return None;
         }
         let looks = (LOOKS_PER_WORKER * homes.workers.len()).min(MAX_LOOKS);

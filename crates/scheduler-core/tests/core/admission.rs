@@ -190,7 +190,10 @@ fn large_runs_begin_to_borrow_one_at_a_time() {
     let mut world = World::new(config, 4, 1, vec![6_000_000; 20_000]);
     let ask = |run| Ask::new(run).split(Splitting::Never);
     ["a", "b"].into_iter().for_each(|run| _ = world.submit(ask(run).only(0..1)));
-    (2..4).for_each(|worker| world.kill_worker(worker));
+    // A bundle goes to its home, which may be any of them.
+    let workers = world.scheduler.workers().into_iter().enumerate();
+    workers.filter(|it| it.1.busy_slots == 0).for_each(|it| world.kill_worker(it.0));
+    assert_eq!(world.scheduler.workers().iter().map(|it| it.busy_slots).sum::<u32>(), 2);
     ["c", "d"].into_iter().for_each(|run| _ = world.submit(ask(run)));
     world.add_worker(2);
     world.pass(1000);
