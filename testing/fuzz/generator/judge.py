@@ -4,6 +4,7 @@ import re
 from collections import Counter
 from dataclasses import dataclass, field
 
+import chains
 import data
 from oracle import Expected, Oracle, Unanswered
 from product import Outcome, Product
@@ -11,7 +12,8 @@ from scope import Relation
 from tops import generate
 from tree import Sql
 
-BATCH = 25
+# Queries that are asked together. Those of a chain fill a wide scan.
+BATCH, CHAIN_BATCH = 25, 125
 STAGED_CLUSTER = "cluster, where it may have stages"
 MOST_SHRINKING_TRIES = 400
 CRASH = re.compile("panicked|the driver (crashed|hung)")
@@ -44,7 +46,9 @@ class Tally:
         for heading in headings:
             total = self.total(heading)
             print(
-                heading if heading == "compared" else f"{heading}: {total} ({total / queries:.2%})"
+                heading
+                if heading in ("compared", "in play")
+                else f"{heading}: {total} ({total / queries:.2%})"
             )
             for key, count in self.counts.most_common():
                 if key[0] == heading:
@@ -58,7 +62,9 @@ class Judge:
     def __init__(self, product: Product, seed: int, without: str | None, error: str | None) -> None:
         """A refusal or failure that matches `error` counts as wrong."""
         self.error = error
-        tables = data.make(seed)
+        is_chain = seed >= chains.FIRST_CHAIN_SEED
+        tables = chains.make(seed) if is_chain else data.make(seed)
+        self.batch = CHAIN_BATCH if is_chain else BATCH
         product.load(seed, tables)
         self.product, self.seed, self.oracle = product, seed, Oracle(tables)
         self.prefix = f"-- without: {without}\n" if without else ""
@@ -66,8 +72,8 @@ class Judge:
 
     def judge(self, numbers: range, by_commands: int) -> None:
         """The first `by_commands` are also run as a user runs them."""
-        for start in range(0, len(numbers), BATCH):
-            batch = {it: generate(self.seed, it) for it in numbers[start : start + BATCH]}
+        for start in range(0, len(numbers), self.batch):
+            batch = {it: generate(self.seed, it) for it in numbers[start : start + self.batch]}
             outcomes = self.product.answer([self.prefix + it.sql.text() for it in batch.values()])
             for (number, query), outcome in zip(batch.items(), outcomes, strict=True):
                 if number in numbers[:by_commands]:
@@ -108,6 +114,8 @@ class Judge:
             tally.add("failed a bundle", failures[0], text)
         else:
             tally.add("ran", "with --per-bundle" if outcome["per_bundle"] else "as it is")
+        for path in outcome.get("in_play", []):
+            tally.add("in play", path)
         passes_alone = "Ok" in answers.get("alone", {})
         wrong = {
             way: it["Err"]

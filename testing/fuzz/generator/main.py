@@ -7,11 +7,12 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+from chains import FIRST_CHAIN_SEED
 from judge import Judge, Tally
 from product import started
 
 HEADINGS = ["ran", "refused at submit", "failed a bundle", "compared", "DuckDB cannot answer"]
-HEADINGS += ["DuckDB's optimiser is wrong"]
+HEADINGS += ["DuckDB's optimiser is wrong", "in play"]
 
 
 def arguments() -> argparse.Namespace:
@@ -19,7 +20,8 @@ def arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--queries", type=int, default=2000, help="in all")
     add("--per-seed", type=int, default=500, metavar="N", help="queries on one seed's tables")
-    add("--seed", type=int, default=secrets.randbelow(10**9), help="the first; new by default")
+    add("--seed", type=int, help="the first; new by default")
+    add("--chains", action="store_true", help=f"a new one from {FIRST_CHAIN_SEED}; see chains.py")
     add("--only", type=int, metavar="N", help="only this query of the seed")
     add("--jobs", type=int, default=4, help="each keeps about one core busy")
     add("--by-commands", type=int, default=2, metavar="N", help="of each seed, through the cluster")
@@ -27,7 +29,10 @@ def arguments() -> argparse.Namespace:
     add("--error", metavar="REGEX", help="count such a refusal or failure as wrong, to shrink it")
     add("--examples", action="store_true", help="show the shortest query of each cause")
     add("--binaries", type=Path, required=True, help="the folder of rebundle and rebundle-fuzz")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.seed is None:
+        options.seed = FIRST_CHAIN_SEED * options.chains + secrets.randbelow(10**9)
+    return options
 
 
 def work(options: argparse.Namespace, start: int) -> Tally:

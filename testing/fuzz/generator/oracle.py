@@ -90,9 +90,12 @@ class Oracle:
                     for it in table.schema
                 ]
                 self.database.register("given", table.cast(pa.schema(wide)))
-                self.database.execute(
-                    f"CREATE TABLE {schema}.{name} AS FROM given WHERE {condition}"
-                )
+                rows = f"TABLE {schema}.{name} AS FROM given"
+                if "block_number" in table.column_names:
+                    rows += f" WHERE {condition}"
+                elif schema != "whole":
+                    rows = f"VIEW {schema}.{name} AS FROM whole.{name}"
+                self.database.execute(f"CREATE {rows}")
             for optimised in (True, False):
                 session = self.sessions[schema, optimised] = self.database.cursor()
                 session.execute(f"{DIALECT}; USE {schema}")

@@ -11,6 +11,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
 
+import chains
 import data
 import pyarrow as pa
 
@@ -42,9 +43,11 @@ class Product:
 
     def load(self, seed: int, tables: dict[str, pa.Table]) -> None:
         with TemporaryDirectory(dir=self.folder) as files:
-            data.write(seed, tables, Path(files))
-            for name in tables:
-                self.command("import", name, Path(files, name))
+            write = chains.write if seed >= chains.FIRST_CHAIN_SEED else data.write
+            write(seed, tables, Path(files))
+            for name, table in tables.items():
+                lookup = ["--lookup"] * ("block_number" not in table.column_names)
+                self.command("import", name, Path(files, name), *lookup)
 
     def answer(self, queries: list[str]) -> list[Outcome]:
         """Queries that are asked together share scans."""

@@ -8,6 +8,7 @@ from random import Random
 
 from across import FIRST_ACROSS_SEED, Across
 from borrowed import FIRST_BORROWED_SEED, Borrowed
+from chains import FIRST_CHAIN_SEED, Chains
 from forms import FIRST_WIDE_SEED, INT
 from merged_keys import FIRST_KEY_SEED, MergedKeys
 from models import FIRST_MODEL_SEED, Models
@@ -56,6 +57,8 @@ LIMITS = ["LIMIT 1", "LIMIT 2", "LIMIT 2 OFFSET 1"]
 
 def generate(seed: int, number: int) -> Relation:
     rng = Random(f"query {seed} {number}")
+    if seed >= FIRST_CHAIN_SEED:
+        return Chains(rng, seed).whole()
     if seed >= FIRST_MODEL_SEED and rng.random() < 0.4:
         return Models(rng).whole()
     if seed >= FIRST_ACROSS_SEED and rng.random() < 0.35:

@@ -3,6 +3,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::Result;
 use axum::Router;
@@ -18,6 +19,13 @@ use tokio::net::TcpListener;
 
 /// By key, in any bucket.
 pub type Objects = Arc<Mutex<HashMap<String, Bytes>>>;
+
+static PARQUET_READS: AtomicU64 = AtomicU64::new(0);
+
+/// So far, in this process.
+pub fn parquet_reads() -> u64 {
+    PARQUET_READS.load(Relaxed)
+}
 
 /// Serves on a thread of its own. Gives the endpoint.
 pub fn serve(objects: Objects) -> Result<String> {
@@ -45,6 +53,7 @@ async fn read(
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, StatusCode> {
     let object = objects.lock().get(&key).cloned().ok_or(StatusCode::NOT_FOUND)?;
+    PARQUET_READS.fetch_add(object.starts_with(b"PAR1").into(), Relaxed);
     let range = || {
         let (first, last) =
             headers.get(RANGE)?.to_str().ok()?.strip_prefix("bytes=")?.split_once('-')?;

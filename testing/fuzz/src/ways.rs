@@ -5,12 +5,13 @@ use std::fs;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use object_store::ObjectStoreExt;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use rebundle_client::Client;
-use rebundle_columnar::to_text;
+use rebundle_columnar::{FileFilter, to_text};
 use rebundle_model::api::tables::TableFiles;
 use rebundle_model::connection::Connection;
 use rebundle_model::job::DataFile;
@@ -31,6 +32,9 @@ const BUSY: BundleId = BundleId(1);
 /// Its rows are in its first few blocks and its last.
 const BUSY_BLOCKS: u64 = 6;
 
+/// A scan with more runs has its writers share their memory.
+const WIDE_SCAN: usize = 20;
+
 /// Rows as text, or the cause of a failure.
 type Answer = Result<Vec<Vec<Option<String>>>, String>;
 
@@ -43,6 +47,8 @@ pub struct Outcome {
     /// Those that a run covers.
     bundles: Vec<BundleId>,
     answers: BTreeMap<&'static str, Answer>,
+    /// The paths for large data that it took.
+    in_play: BTreeSet<&'static str>,
 }
 
 pub struct Driver {
@@ -55,7 +61,7 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// Copies the files of the cluster's tables to memory.
+    /// Copies the files of the cluster's tables to memory, and their filters once they have them.
     pub fn start(cluster: &Path, dialect: Dialect) -> Result<Self> {
         let mut connection: Connection =
             serde_json::from_slice(&fs::read(cluster.join("cluster.json"))?)?;
@@ -73,7 +79,16 @@ impl Driver {
                 let table = client.table_files(&table.pin.name).await?;
                 for file in table.content.source_files(&client.connection().store.bucket) {
                     let bytes = store.get(&file.key.as_str().into()).await?.bytes().await?;
-                    objects.lock().insert(file.key, bytes);
+                    objects.lock().insert(file.key.clone(), bytes);
+                    let key = FileFilter::key(table.pin.id, &file);
+                    while FileFilter::suits(&file) && !table.pin.is_lookup() {
+                        if let Ok(filter) = store.get(&key.as_str().into()).await {
+                            let bytes = filter.bytes().await?;
+                            objects.lock().insert(key, bytes);
+                            break;
+                        }
+                        tokio::time::sleep(Duration::from_millis(100)).await;
+                    }
                 }
                 tables.push(table);
             }
@@ -124,6 +139,7 @@ impl Driver {
                 if attempt.ending != Some(Ending::Unshared) {
                     let shared = with_busy(alone, self.rows(attempt)?);
                     outcomes[*at].answers.insert(way, shared);
+                    outcomes[*at].in_play.extend((crew.len() > WIDE_SCAN).then_some("a wide scan"));
                 }
             }
         }
@@ -155,7 +171,12 @@ impl Driver {
         let bundles: BTreeSet<_> = files.flat_map(|file| file.blocks.bundles()).collect();
         let mut alone = BTreeMap::new();
         for &bundle in &bundles {
+            let reads = memory_store::parquet_reads();
             alone.insert(bundle, self.span(run, bundle, run.whole(bundle))?);
+            let has_filters = run.files.iter().flatten().any(FileFilter::suits);
+            if has_filters && memory_store::parquet_reads() == reads {
+                outcome.in_play.insert("a bundle that filters spared");
+            }
         }
         outcome.per_bundle = run.per_bundle;
         outcome.bundles.extend(bundles);

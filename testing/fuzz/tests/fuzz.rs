@@ -68,6 +68,15 @@ fn regrouped_joins_as_of_joins_and_repeated_reads_are_duckdbs() {
 }
 
 #[test]
+fn models_over_a_chain_with_filters_prices_and_wide_scans_are_duckdbs() {
+    let (right, report) = fuzz("--seed 3000000000 --queries 150 --per-seed 50 --by-commands 1");
+    assert!(right && report.contains("0 wrong of 150 queries"), "{report}");
+    for path in ["a wide scan", "a bundle that filters spared"] {
+        assert!(report.contains(&format!(" {path}\n")), "{report}");
+    }
+}
+
+#[test]
 fn the_operators_of_a_second_try_give_duckdbs_answers() {
     let (right, report) = fuzz("--seed 1100004 --queries 300 --per-seed 75 --without first_try");
     assert!(right && report.contains("0 wrong of 300 queries"), "{report}");
