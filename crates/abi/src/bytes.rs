@@ -10,7 +10,7 @@ use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{cast, nullif, take};
 use arrow::datatypes::DataType;
 use datafusion::error::{DataFusionError, Result};
-use rebundle_kernels::{even_offsets, into_text};
+use rebundle_kernels::{into_text, quick_cast};
 
 use crate::fit::Word;
 use crate::rows::Rows;
@@ -137,17 +137,9 @@ impl ByteColumn {
     }
 }
 
-/// As Arrow's cast, which would copy values of a fixed width one by one.
+/// As Arrow's cast, but quicker.
 pub fn cast_layout(array: &dyn Array, to: &DataType) -> Result<ArrayRef> {
-    match (array.as_fixed_size_binary_opt(), to) {
-        (Some(fixed), DataType::Binary | DataType::BinaryView) if fixed.null_count() == 0 => {
-            fits_offsets(fixed.value_data().len())?;
-            let width = fixed.value_length() as usize;
-            let offsets = even_offsets(width, fixed.len());
-            Ok(cast(&BinaryArray::try_new(offsets, fixed.values().clone(), None)?, to)?)
-        }
-        _ => Ok(cast(array, to)?),
-    }
+    Ok(quick_cast(array, to).map_or_else(|| cast(array, to), Ok)?)
 }
 
 /// Text that is not hex gives `invalid`.

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, StringViewArray};
+use arrow::array::{Array, ArrayRef, StringViewArray};
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use datafusion::error::Result;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
+use rebundle_kernels::keys::KeyTable;
+use rebundle_kernels::take;
 
 use crate::decode::any_arguments;
 use crate::ratio::{Ratio, Rounding};
@@ -129,8 +131,20 @@ impl ScalarUDFImpl for Exact {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let columns = call.args.iter().map(|it| texts(&it.to_array(call.number_rows)?));
+        let columns = call.args.iter().map(|it| it.to_array(call.number_rows));
         let columns = columns.collect::<Result<Vec<_>>>()?;
+        // A row takes microseconds, and most inputs are a token's decimals.
+        let Ok(distinct) = KeyTable::new(&columns) else {
+            return Ok(self.evaluate(&columns)?.into());
+        };
+        let results = self.evaluate(&take(&columns, &distinct.firsts)?)?;
+        Ok(take(&[results], &distinct.numbers)?.remove(0).into())
+    }
+}
+
+impl Exact {
+    fn evaluate(&self, columns: &[ArrayRef]) -> Result<ArrayRef> {
+        let columns = columns.iter().map(|it| texts(it)).collect::<Result<Vec<_>>>()?;
         let digits = columns[0].iter().enumerate().map(|(row, rounded)| {
             let input = |at: usize| {
                 let column = Some(&columns[1 + at]).filter(|it| it.is_valid(row))?;
@@ -140,6 +154,6 @@ impl ScalarUDFImpl for Exact {
             Some(self.formula.value(&input).map_or_else(|| rounded.to_owned(), |it| it.to_string()))
         });
         let digits = Arc::new(digits.collect::<StringViewArray>());
-        Ok(ColumnarValue::Array(cast(&*digits, &self.gives)?))
+        Ok(cast(&*digits, &self.gives)?)
     }
 }

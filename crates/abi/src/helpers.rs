@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use alloy_primitives::keccak256;
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, FixedSizeBinaryArray, Int32Array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::ScalarValue;
@@ -127,9 +128,10 @@ impl ScalarUDFImpl for Helper {
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let column = args.args[0].to_array(args.number_rows)?;
         let result: ArrayRef = match &self.operation {
-            Operation::Hex { .. } => {
-                cast(&crate::hex::encode(&ByteColumn::of(&column, None)?)?, args.return_type())?
-            }
+            Operation::Hex { .. } => bytes::cast_layout(
+                &crate::hex::encode(&ByteColumn::of(&column, None)?)?,
+                args.return_type(),
+            )?,
             Operation::ParseHex => Arc::new(bytes::parse_hex(&column, Some(bytes::UNFIT))?),
             Operation::Length => {
                 let column = ByteColumn::to_decode(&column, None)?;
@@ -157,22 +159,33 @@ impl ScalarUDFImpl for Helper {
 }
 
 fn selectors(column: &ArrayRef) -> Result<FixedSizeBinaryArray> {
-    fn collect(all: impl Iterator<Item = Option<[u8; SELECTOR]>>) -> FixedSizeBinaryArray {
-        let (valid, bytes): (Vec<_>, Vec<_>) =
-            all.map(|it| (it.is_some(), it.unwrap_or_default())).unzip();
-        let bytes = bytes.into_flattened().into();
-        FixedSizeBinaryArray::new(SELECTOR as i32, bytes, Some(valid.into()))
+    fn collect(
+        rows: usize,
+        selector: impl Fn(usize) -> Option<[u8; SELECTOR]>,
+    ) -> FixedSizeBinaryArray {
+        let mut all = vec![[0; SELECTOR]; rows];
+        let valid = BooleanBuffer::collect_bool(rows, |row| {
+            selector(row).map(|it| all[row] = it).is_some()
+        });
+        FixedSizeBinaryArray::new(SELECTOR as i32, all.into_flattened().into(), Some(valid.into()))
     }
     if !bytes::is_text(column.data_type()) {
-        let bytes = ByteColumn::of(column, None)?;
-        return Ok(collect((0..column.len()).map(|row| bytes.value(row).first_chunk().copied())));
+        return Ok(match ByteColumn::of(column, None)? {
+            // A view has its value's first bytes.
+            ByteColumn::Views(array) => collect(array.len(), |row| {
+                let view = Some(array.views()[row]).filter(|_| array.is_valid(row))?;
+                (view as u32 as usize >= SELECTOR).then(|| ((view >> 32) as u32).to_le_bytes())
+            }),
+            bytes => collect(column.len(), |row| bytes.value(row).first_chunk().copied()),
+        });
     }
     let selector = |text: &str| {
         let digits = bytes::after_prefix(text).unwrap_or(text).as_bytes();
         const_hex::decode_to_array(digits.get(..2 * SELECTOR)?).ok()
     };
     let texts = cast(column, &DataType::Utf8View)?;
-    Ok(collect(texts.as_string_view().iter().map(|text| selector(text?))))
+    let texts = texts.as_string_view();
+    Ok(collect(texts.len(), |row| texts.is_valid(row).then(|| selector(texts.value(row)))?))
 }
 
 /// What a signature's logs or calls start with. An anonymous event has nothing.

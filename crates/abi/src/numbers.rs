@@ -148,7 +148,10 @@ impl Convert {
         Ok(match self.target {
             Target::Text => {
                 let write = |row: usize, text: &mut _| write_text(&words[row], self.signed, text);
-                cast(&bytes::texts(words.len(), WORD * words.len(), nulls, write)?, ty)?
+                bytes::cast_layout(
+                    &bytes::texts(words.len(), WORD * words.len(), nulls, write)?,
+                    ty,
+                )?
             }
             Target::Decimal => decimals(words, nulls, ty, |_, word| to_decimal(word, self.signed)),
             Target::Double => {

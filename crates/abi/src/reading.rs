@@ -229,7 +229,7 @@ pub fn is_plain_decimal(text: &str) -> bool {
 /// Numbers as the text of their values.
 pub fn texts(column: &dyn Array) -> Result<StringViewArray> {
     if !column.data_type().is_floating() {
-        return Ok(cast(column, &DataType::Utf8View)?.as_string_view().clone());
+        return Ok(bytes::cast_layout(column, &DataType::Utf8View)?.as_string_view().clone());
     }
     let doubles = cast(column, &DataType::Float64)?;
     Ok(doubles.as_primitive::<Float64Type>().iter().map(|it| it.map(double_text)).collect())

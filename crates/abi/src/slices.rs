@@ -1,8 +1,12 @@
 //! `substr`, `reverse`, `starts_with` and `ends_with` on binary, and the address in a word.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryViewArray, BooleanArray, Int64Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, BinaryViewArray, BooleanArray, Int64Array,
+};
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Int64Type};
 use datafusion::common::exec_err;
@@ -11,7 +15,7 @@ use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 
-use crate::bytes::{self, holds_bytes, is_text};
+use crate::bytes::{self, ByteColumn, cast_layout, holds_bytes, in_layout, is_text};
 use crate::decode::any_arguments;
 use crate::integer::is_whole;
 use crate::mixed::HEX_HINT;
@@ -29,14 +33,24 @@ pub enum Slice {
 
 impl Slice {
     pub fn function(self) -> ScalarUDF {
-        Slicer { slice: self, signature: any_arguments() }.into()
+        Slicer { slice: self, is_dense: false, signature: any_arguments() }.into()
     }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Slicer {
     pub slice: Slice,
+    is_dense: bool,
     signature: Signature,
+}
+
+impl Slicer {
+    /// If it gives a part of each value, the same without views.
+    pub fn dense(&self) -> Option<ScalarUDF> {
+        let dense =
+            || Self { slice: self.slice, is_dense: true, signature: any_arguments() }.into();
+        matches!(self.slice, Slice::Substring | Slice::Address).then(dense)
+    }
 }
 
 impl ScalarUDFImpl for Slicer {
@@ -56,6 +70,7 @@ impl ScalarUDFImpl for Slicer {
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
         Ok(match self.slice {
+            _ if self.is_dense => DataType::Binary,
             Slice::Substring | Slice::Reverse | Slice::Address => DataType::BinaryView,
             Slice::StartsWith | Slice::EndsWith => DataType::Boolean,
         })
@@ -89,51 +104,75 @@ impl ScalarUDFImpl for Slicer {
     }
 
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let columns = args.args.into_iter().map(|column| column.into_array(args.number_rows));
-        let columns = columns.collect::<Result<Vec<_>>>()?;
-        let values = bytes::convert(&columns[0], None)?;
+        let (rows, ty) = (args.number_rows, args.return_type());
+        let values = ByteColumn::of(&args.args[0].to_array(rows)?, None)?;
         let test = |test: fn(&[u8], &[u8]) -> bool| -> Result<ArrayRef> {
-            let parts = bytes::convert(&columns[1], None)?;
+            let (values, parts) =
+                (values.views(), bytes::convert(&args.args[1].to_array(rows)?, None)?);
             let found = values.iter().zip(&parts).map(|(value, part)| Some(test(value?, part?)));
             Ok(Arc::new(found.collect::<BooleanArray>()))
         };
         Ok(ColumnarValue::Array(match self.slice {
             Slice::StartsWith => test(<[u8]>::starts_with)?,
             Slice::EndsWith => test(<[u8]>::ends_with)?,
-            Slice::Substring => Arc::new(substrings(&values, &columns[1], columns.get(2))?),
+            Slice::Substring => cast_layout(&substrings(&values, &args.args[1..])?, ty)?,
             Slice::Reverse => {
                 let reversed = |it: &[u8]| Vec::from_iter(it.iter().rev().copied());
-                Arc::new(values.iter().map(|it| it.map(reversed)).collect::<BinaryViewArray>())
+                Arc::new(
+                    values.views().iter().map(|it| it.map(reversed)).collect::<BinaryViewArray>(),
+                )
             }
             Slice::Address => {
-                let whole = |value: &&[u8]| matches!(value.len(), ADDRESS | WORD);
-                let addresses =
-                    values.iter().map(|value| value.filter(whole)?.last_chunk::<ADDRESS>());
-                Arc::new(addresses.collect::<BinaryViewArray>())
+                let address =
+                    |_, size| matches!(size, ADDRESS | WORD).then(|| size - ADDRESS..size);
+                cast_layout(&parts(&values, address)?, ty)?
             }
         }))
     }
 }
 
-/// Places count from 1, or from the end if they are negative.
-fn substrings(
-    values: &BinaryViewArray,
-    starts: &ArrayRef,
-    lengths: Option<&ArrayRef>,
-) -> Result<BinaryViewArray> {
-    let places = |column: &ArrayRef| -> Result<Int64Array> {
-        Ok(cast(column, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
+/// Takes a start, and perhaps a length. Places count from 1, or from the end if they are negative.
+fn substrings(values: &ByteColumn, arguments: &[ColumnarValue]) -> Result<BinaryArray> {
+    let numbers = |it: &ColumnarValue| -> Result<Int64Array> {
+        Ok(cast(&it.to_array(1)?, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
     };
-    let starts = places(starts)?;
-    let lengths = lengths.map_or(Ok(Int64Array::from_value(i64::MAX, starts.len())), places)?;
-    if lengths.iter().flatten().any(i64::is_negative) {
+    let starts = numbers(&arguments[0])?;
+    let lengths = arguments.get(1).map_or(Ok(Int64Array::from_value(i64::MAX, 1)), numbers)?;
+    if lengths.iter().flatten().any(i64::is_negative) && !values.array().is_empty() {
         return exec_err!("the length of a `substr` is negative");
     }
-    let parts = values.iter().zip(starts.iter().zip(&lengths)).map(|(value, (start, length))| {
-        let (value, start, size) = (value?, start?, value?.len() as i64);
+    // A constant has one row.
+    let of = |all: &Int64Array, row: usize| {
+        Some(row.min(all.len() - 1)).filter(|it| all.is_valid(*it)).map(|it| all.values()[it])
+    };
+    parts(values, |row, size| {
+        let (start, size) = (of(&starts, row)?, size as i64);
         let from = if start < 0 { (size + start).max(0) } else { start - 1 };
         let within = |place: i64| place.clamp(0, size) as usize;
-        Some(&value[within(from)..within(from.saturating_add(length?))])
-    });
-    Ok(parts.collect())
+        Some(within(from)..within(from.saturating_add(of(&lengths, row)?)))
+    })
+}
+
+/// `place` takes a row and the size of its value.
+fn parts(
+    values: &ByteColumn,
+    place: impl Fn(usize, usize) -> Option<Range<usize>>,
+) -> Result<BinaryArray> {
+    let rows = values.array().len();
+    let (mut bytes, mut ends) = (Vec::with_capacity(WORD * rows), vec![0; rows + 1]);
+    let valid = in_layout!(values, array => BooleanBuffer::collect_bool(rows, |row| {
+        let value = array.is_valid(row).then(|| array.value(row));
+        let part = value.and_then(|it| Some(&it[place(row, it.len())?]));
+        // At a known length, a copy takes no call.
+        match part.unwrap_or_default() {
+            part if part.len() == ADDRESS => bytes.extend_from_slice(&part[..ADDRESS]),
+            part if part.len() == WORD => bytes.extend_from_slice(&part[..WORD]),
+            part => bytes.extend_from_slice(part),
+        }
+        ends[row + 1] = bytes.len() as i32;
+        part.is_some()
+    }));
+    bytes::fits_offsets(bytes.len())?;
+    let nulls = Some(NullBuffer::new(valid)).filter(|it| it.null_count() > 0);
+    Ok(BinaryArray::try_new(OffsetBuffer::new(ends.into()), bytes.into(), nulls)?)
 }

@@ -20,7 +20,7 @@ use datafusion::logical_expr::{
 };
 use rebundle_kernels::hex::are_lower;
 
-use crate::bytes::{ByteColumn, after_prefix, in_layout, is_hex, list_item, trimmed};
+use crate::bytes::{ByteColumn, after_prefix, cast_layout, in_layout, is_hex, list_item, trimmed};
 use crate::decode::any_arguments;
 use crate::types::{ADDRESS, WORD};
 
@@ -139,7 +139,7 @@ fn respell_texts(values: &dyn Array) -> Result<ArrayRef> {
     {
         return Ok(values.slice(0, values.len()));
     }
-    let views = cast(values, &DataType::Utf8View)?;
+    let views = cast_layout(values, &DataType::Utf8View)?;
     if views.as_string_view().iter().flatten().all(is_own) {
         return Ok(views);
     }

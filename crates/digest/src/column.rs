@@ -7,6 +7,7 @@ use aes::Aes128Enc;
 use arrow::array::{Array, AsArray, MAX_INLINE_VIEW_LEN};
 use arrow::buffer::{Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
+use prefetch_index::prefetch_index;
 use rebundle_kernels::even_width;
 use rebundle_model::schema::ColumnType;
 
@@ -16,6 +17,8 @@ use crate::keys::{Seed, encrypt};
 const STRIDE: usize = 32;
 /// A longer value is hashed in chunks of this size, which are chained as in CBC-MAC.
 const CHUNK: usize = 1024;
+/// A step's rows have left the cache, and the processor does not fetch ahead across pages.
+const AHEAD_BYTES: usize = 2048;
 
 /// Any [`STRIDE`] bytes of this mask the end of a value.
 const MASKS: [u8; 2 * STRIDE] =
@@ -115,18 +118,22 @@ impl ColumnHash {
     /// Words and addresses, as bytes and as hex, need no loop.
     fn add_fixed(&self, data: &[u8], width: usize, to: Terms) {
         let key = self.short_key();
+        let at = |row: usize, width: usize| {
+            prefetch_index(data, row * width + AHEAD_BYTES);
+            &data[row * width..]
+        };
         match width {
-            32 => to.add(data.as_chunks::<32>().0.iter(), |it| key.hash_all(it)),
-            20 => to.add(data.as_chunks::<20>().0.iter(), |it| key.hash_all(it)),
+            32 => to.add(0.., |row: usize| key.hash_all(&at(row, 32)[..32])),
+            20 => to.add(0.., |row: usize| key.hash_all(&at(row, 20)[..20])),
             42 => to.add(
                 0..,
                 #[inline(always)]
-                |row: usize| self.long_bytes(&data[row * 42..], 42),
+                |row: usize| self.long_bytes(at(row, 42), 42),
             ),
             66 => to.add(
                 0..,
                 #[inline(always)]
-                |row: usize| self.long_bytes(&data[row * 66..], 66),
+                |row: usize| self.long_bytes(at(row, 66), 66),
             ),
             _ => to.add(0.., |row: usize| self.bytes(key, &data[row * width..], width)),
         }

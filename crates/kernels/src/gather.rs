@@ -1,12 +1,13 @@
 //! Copies chosen values, end to end, into one dense array.
 
+use std::cell::LazyCell;
 use std::iter::zip;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, FixedSizeBinaryArray, NullBufferBuilder, StringArray,
-    UInt32Array,
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, FixedSizeBinaryArray,
+    NullBufferBuilder, PrimitiveArray, StringArray, UInt32Array, downcast_primitive_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::DataType;
@@ -14,7 +15,7 @@ use arrow::error::ArrowError;
 use multiversion::multiversion;
 use prefetch_index::prefetch_index;
 
-use crate::{even_width, hex};
+use crate::{even_width, hex, is_ascii, text_after};
 
 /// In place of a value's index.
 pub const NULL: u32 = u32::MAX;
@@ -56,11 +57,13 @@ pub struct Gather {
     /// Each is the length that `bytes` once had.
     offsets: Vec<i32>,
     valid: NullBufferBuilder,
+    /// So many of the first bytes are known to be ASCII.
+    ascii: usize,
 }
 
 impl Default for Gather {
     fn default() -> Self {
-        Self { bytes: Vec::new(), offsets: vec![0], valid: NullBufferBuilder::new(0) }
+        Self { bytes: Vec::new(), offsets: vec![0], valid: NullBufferBuilder::new(0), ascii: 0 }
     }
 }
 
@@ -123,11 +126,22 @@ impl Gather {
 
     #[expect(unsafe_code, reason = "checking the offsets one by one takes as long as making them")]
     pub fn finish(&mut self) -> Result<BinaryArray, ArrowError> {
-        let Self { bytes, offsets, mut valid } = std::mem::take(self);
+        let Self { bytes, offsets, mut valid, .. } = std::mem::take(self);
         assert!(i32::try_from(bytes.len()).is_ok(), "a batch's memory is limited");
         // SAFETY: they begin with zero, and each is a length that only grew and that fits.
         let offsets = unsafe { OffsetBuffer::new_unchecked(offsets.into()) };
         BinaryArray::try_new(offsets, bytes.into(), valid.finish())
+    }
+
+    /// Looks at the latest values while they are in the cache, which [`Self::finish_text`] is then spared.
+    pub fn check_text(&mut self) {
+        let stretches = self.bytes[self.ascii..].chunks(4096).take_while(|it| is_ascii(it));
+        self.ascii += stretches.map(<[u8]>::len).sum::<usize>();
+    }
+
+    pub fn finish_text(&mut self) -> Result<StringArray, ArrowError> {
+        let ascii = self.ascii;
+        text_after(ascii, self.finish()?)
     }
 }
 
@@ -222,25 +236,49 @@ fn extend_parsed<Texts: Iterator<Item: AsRef<[u8]>>>(
 /// As Arrow's `take`, with nulls for [`NULL`].
 pub fn take(columns: &[ArrayRef], rows: &[u32]) -> Result<Vec<ArrayRef>, ArrowError> {
     let absent = nulls_of(rows);
-    let places = rows.iter().map(|row| if *row == NULL { 0 } else { *row });
-    let places = UInt32Array::new(places.collect(), absent.clone());
+    let places = LazyCell::new(|| {
+        let places = rows.iter().map(|row| if *row == NULL { 0 } else { *row });
+        UInt32Array::new(places.collect(), absent.clone())
+    });
     let take = |column: &ArrayRef| -> Result<ArrayRef, ArrowError> {
+        let nulls = || match column.nulls().filter(|it| it.null_count() > 0) {
+            Some(own) => {
+                let has = |at: usize| rows[at] != NULL && own.is_valid(rows[at] as usize);
+                Some(BooleanBuffer::collect_bool(rows.len(), has).into())
+            }
+            None => absent.clone(),
+        };
         Ok(match column.data_type() {
             DataType::Binary => Arc::new(take_bytes(column.as_binary(), rows)?),
             DataType::Utf8 => Arc::new(take_text(column.as_string(), rows)?),
-            &DataType::FixedSizeBinary(size @ 1..)
-                if absent.is_none() && column.null_count() == 0 =>
-            {
+            &DataType::FixedSizeBinary(size @ 1..) if !column.is_empty() => {
                 let (mut taken, width) = (Gather::default(), size as usize);
                 taken.reserve(rows.len(), rows.len() * width);
                 let from = column.as_fixed_size_binary().value_data();
+                let rows = if absent.is_some() { places.values() } else { rows };
                 taken.extend(from, Places::Even { gap: 0, width }, rows);
-                Arc::new(FixedSizeBinaryArray::try_new(size, taken.bytes.into(), None)?)
+                Arc::new(FixedSizeBinaryArray::try_new(size, taken.bytes.into(), nulls())?)
             }
-            _ => arrow::compute::take(column, &places, None)?,
+            _ => downcast_primitive_array! {
+                column => Arc::new(take_numbers(column, rows, nulls())),
+                _ => arrow::compute::take(column, &*places, None)?,
+            },
         })
     };
     columns.iter().map(take).collect()
+}
+
+fn take_numbers<T: ArrowPrimitiveType>(
+    column: &PrimitiveArray<T>,
+    rows: &[u32],
+    nulls: Option<NullBuffer>,
+) -> PrimitiveArray<T> {
+    fn values<N: Copy + Default>(all: &[N], rows: &[u32]) -> Vec<N> {
+        let value = |row: &u32| if *row == NULL { N::default() } else { all[*row as usize] };
+        rows.iter().map(value).collect()
+    }
+    let taken = PrimitiveArray::new(values(column.values(), rows).into(), nulls);
+    taken.with_data_type(column.data_type().clone())
 }
 
 #[expect(unsafe_code, reason = "checking the text would read it all again")]
@@ -256,7 +294,9 @@ fn take_bytes(column: &BinaryArray, rows: &[u32]) -> Result<BinaryArray, ArrowEr
         Vec::from_iter(rows.iter().map(|row| if is_present(*row) { *row } else { NULL }))
     });
     let (rows, offsets) = (present.as_deref().unwrap_or(rows), column.offsets());
-    let (skipped, places, bytes) = match even_width(offsets) {
+    // A lookup's column is far longer than the rows that one batch takes of it.
+    let width = (offsets.len() <= 32 * rows.len()).then(|| even_width(offsets)).flatten();
+    let (skipped, places, bytes) = match width {
         Some(width) => (
             offsets[0] as usize,
             Places::Even { gap: 0, width },

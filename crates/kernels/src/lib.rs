@@ -4,8 +4,11 @@
 //! in a call for each, and these take a few vector instructions. They are plain `for` loops, since an
 //! iterator's `fold` is not compiled for the processor that its caller is.
 
+mod bits;
+mod cast;
 mod gather;
 pub mod hex;
+pub mod keys;
 pub mod runs;
 #[cfg(test)]
 mod tests;
@@ -15,6 +18,8 @@ use arrow::buffer::OffsetBuffer;
 use arrow::error::ArrowError;
 use multiversion::multiversion;
 
+pub use self::bits::set_places;
+pub use self::cast::quick_cast;
 pub use self::gather::{Gather, NULL, Places, count_nulls, nulls_of, take};
 
 /// The length of every value, if there are some and they have the same.
@@ -25,6 +30,15 @@ pub fn even_width(offsets: &[i32]) -> Option<usize> {
         differ |= (end - start) ^ width;
     }
     (differ == 0).then_some(width as usize)
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+pub fn longest(offsets: &[i32]) -> usize {
+    let mut most = 0;
+    for [start, end] in offsets.array_windows() {
+        most = most.max(end - start);
+    }
+    most as usize
 }
 
 /// As `OffsetBuffer::from_repeated_length`, which checks each one.
@@ -54,9 +68,14 @@ pub fn is_ascii(bytes: &[u8]) -> bool {
     true
 }
 
-#[expect(unsafe_code, reason = "checking UTF-8 also visits the start of every value")]
 pub fn into_text(binary: BinaryArray) -> Result<StringArray, ArrowError> {
-    if !is_ascii(binary.value_data()) {
+    text_after(0, binary)
+}
+
+/// So many of its first bytes must be `ascii`.
+#[expect(unsafe_code, reason = "checking UTF-8 also visits the start of every value")]
+fn text_after(ascii: usize, binary: BinaryArray) -> Result<StringArray, ArrowError> {
+    if !is_ascii(&binary.value_data()[ascii..]) {
         return StringArray::try_from_binary(binary);
     }
     let (offsets, bytes, nulls) = binary.into_parts();

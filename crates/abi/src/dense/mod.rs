@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BinaryArray};
 use arrow::datatypes::DataType;
-use datafusion::logical_expr::Expr;
+use datafusion::error::Result;
+use datafusion::logical_expr::{ColumnarValue, Expr};
+use rebundle_kernels::quick_cast;
 
 pub use self::matching::{
     Decoded, Part, decided, decoded, is_beside, is_match, length_test, never_fails, parts,
@@ -20,6 +22,7 @@ use crate::helpers::Helper;
 pub use crate::helpers::views;
 use crate::numbers::Convert;
 pub use crate::rewrite::narrow;
+use crate::slices::Slicer;
 use crate::types::Scalar;
 
 /// The type of the bytes that a decoding reads from hex text.
@@ -54,6 +57,7 @@ pub fn takes_dense(expr: &Expr) -> bool {
         || function.is::<Convert>()
         || function.is::<Helper>()
         || function.is::<Equal>()
+        || function.is::<Slicer>()
 }
 
 /// If `expr` reads an address or a word, the same as a fixed-width array.
@@ -69,14 +73,14 @@ pub fn fixed_width(expr: &Expr) -> Option<Expr> {
     })
 }
 
-/// If `expr` makes hex or digits, the same without views.
-pub fn text(expr: &Expr) -> Option<Expr> {
+/// If `expr` makes hex, digits or parts of bytes, the same without views.
+pub fn without_views(expr: &Expr) -> Option<Expr> {
     let Expr::ScalarFunction(call) = expr else { return None };
     let function = call.func.inner();
-    let dense = function.downcast_ref().and_then(Helper::dense);
-    Some(
-        dense.or_else(|| function.downcast_ref().and_then(Convert::dense))?.call(call.args.clone()),
-    )
+    let dense = (function.downcast_ref().and_then(Helper::dense))
+        .or_else(|| function.downcast_ref().and_then(Convert::dense))
+        .or_else(|| function.downcast_ref().and_then(Slicer::dense));
+    Some(dense?.call(call.args.clone()))
 }
 
 /// Reads one scalar field from chosen rows of a dense column, which are known to match.
@@ -112,5 +116,13 @@ impl FieldReader {
             &values[offsets[*row as usize] as usize..offsets[*row as usize + 1] as usize]
         };
         columns::dense(self.scalar, rows.iter().map(value), self.at, None)
+    }
+}
+
+/// As SQL's `CAST`, which fails on a value that does not fit.
+pub fn cast_value(value: &ColumnarValue, to: &DataType) -> Result<ColumnarValue> {
+    match value {
+        ColumnarValue::Array(array) if let Some(cast) = quick_cast(array, to) => Ok(cast.into()),
+        _ => value.cast_to(to, None),
     }
 }

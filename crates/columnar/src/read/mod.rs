@@ -29,6 +29,7 @@ mod plain;
 mod plan;
 mod predicate;
 mod projection;
+mod recycled;
 mod runs;
 mod selection;
 mod spill;

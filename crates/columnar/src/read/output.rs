@@ -11,12 +11,12 @@ use arrow::array::{Array, ArrayRef};
 use arrow::compute::{cast, concat};
 use arrow::datatypes::DataType;
 use parquet::errors::Result;
-use rebundle_kernels::{Gather, NULL, into_text};
+use rebundle_kernels::{Gather, NULL, set_places};
 
 use super::demand::Wanted;
 use super::hex;
 use super::piece::{Piece, Values};
-use super::selection::{Selection, set_places};
+use super::selection::Selection;
 use crate::types::dense_type;
 use crate::weight::{Scale, weight};
 
@@ -97,7 +97,7 @@ impl Output {
         if let Some(ty) = self.ty.as_ref().filter(|_| !self.open.is_empty()) {
             let bytes = self.open.memory();
             let dense: ArrayRef = match ty.is_string() {
-                true => Arc::new(into_text(self.open.finish()?)?),
+                true => Arc::new(self.open.finish_text()?),
                 false => Arc::new(self.open.finish()?),
             };
             let array = if dense.data_type() == ty { dense } else { cast(&dense, ty)? };
@@ -216,6 +216,9 @@ pub(super) fn share_out(
                 to_parse.push((output, indices));
                 continue;
             }
+        }
+        if output.ty.as_ref().is_some_and(DataType::is_string) {
+            output.open.check_text();
         }
         if !output.is_dense() {
             output.close()?;

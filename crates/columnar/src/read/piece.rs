@@ -8,11 +8,12 @@ use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::take;
 use parquet::errors::Result;
+use rebundle_kernels::set_places;
 
 use super::demand::Test;
 use super::plain::Plain;
 use super::predicate::Tested;
-use super::selection::{from_places, set_places};
+use super::selection::from_places;
 
 pub(super) struct Piece {
     /// Within the row group.

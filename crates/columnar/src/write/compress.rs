@@ -25,6 +25,9 @@ const RANDOM: f64 = 0.98;
 /// Suffixes and their lengths already take more than padded words do under zstd, as other writers
 /// store them. So the bytes lost on them count for more.
 const SUFFIX_WEIGHT: f64 = 1.5;
+/// After two pages whose ratios differ by less than this, so many are not looked at.
+const STEADY: f64 = 0.07;
+const UNSEEN_PAGES: u8 = 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Part {
@@ -33,19 +36,46 @@ enum Part {
     Other,
 }
 
+/// What a chunk's latest pages were found to be like. The next are mostly alike, so few are looked at.
+#[derive(Default)]
+pub(super) struct Estimates {
+    head: Latest,
+    values: Latest,
+}
+
+/// The size of a part, its ratios, and how many more parts of about that size those stand for.
+#[derive(Default)]
+struct Latest(Option<(usize, Ratios, u8)>);
+
+impl Latest {
+    fn ratios(&mut self, bytes: &[u8]) -> Ratios {
+        if let Some((size, ratios, left @ 1..)) = &mut self.0
+            && bytes.len().abs_diff(*size) <= *size / 8
+        {
+            *left -= 1;
+            return *ratios;
+        }
+        let ratios = Ratios::estimate(bytes);
+        let is_steady = self.0.is_some_and(|(_, last, _)| (last.zstd - ratios.zstd).abs() < STEADY);
+        self.0 = Some((bytes.len(), ratios, if is_steady { UNSEEN_PAGES } else { 0 }));
+        ratios
+    }
+}
+
 /// A page's frame, in pieces. It empties `values`, and may keep their buffer.
 pub(super) fn page(
     levels: &[u8],
     head: &[u8],
     values: &mut Vec<u8>,
+    estimates: &mut Estimates,
     budget: &mut EncodingBudget,
 ) -> io::Result<Vec<Bytes>> {
     let part = if head.len() >= FEW_BYTES { Part::Suffixes } else { Part::Other };
     let for_levels = choose(levels, Part::Other, budget);
-    let for_values = choose(values, part, budget);
+    let for_values = choose_like(&mut estimates.values, values, part, budget);
     let for_head = match (for_levels, for_values) {
         (Codec::Zstd, Codec::Zstd) => Codec::Zstd,
-        _ => choose(head, Part::Lengths, budget),
+        _ => choose_like(&mut estimates.head, head, Part::Lengths, budget),
     };
     frame::build(levels.len() + head.len() + values.len(), |frame| {
         frame.push(levels, for_levels)?;
@@ -95,10 +125,19 @@ pub(super) fn dictionary(
 
 /// The fastest codec whose loss the budget allows.
 fn choose(bytes: &[u8], part: Part, budget: &mut EncodingBudget) -> Codec {
+    choose_like(&mut Latest::default(), bytes, part, budget)
+}
+
+fn choose_like(
+    latest: &mut Latest,
+    bytes: &[u8],
+    part: Part,
+    budget: &mut EncodingBudget,
+) -> Codec {
     if bytes.len() < FEW_BYTES {
         return Codec::Raw;
     }
-    let Ratios { huffman, mut zstd, commonest } = Ratios::estimate(bytes);
+    let Ratios { huffman, mut zstd, commonest } = latest.ratios(bytes);
     // Where most bytes are padding, zstd gains by matches that are too short for the estimate.
     if part != Part::Lengths {
         zstd = zstd.min(huffman * (1.5 - commonest));
@@ -114,6 +153,7 @@ fn choose(bytes: &[u8], part: Part, budget: &mut EncodingBudget) -> Codec {
 }
 
 /// The size of some bytes under each codec, over their own.
+#[derive(Clone, Copy)]
 pub(super) struct Ratios {
     huffman: f64,
     pub zstd: f64,

@@ -4,7 +4,6 @@ use std::ops::BitOr;
 
 use arrow::array::{ArrowNativeTypeOp, NullBufferBuilder};
 use multiversion::multiversion;
-use parquet::encodings::rle::RleEncoder;
 use parquet::util::bit_util::num_required_bits;
 
 use crate::page_header::put_varint;
@@ -46,20 +45,39 @@ pub(super) fn index_bytes(indices: usize, changes: usize, entries: usize) -> usi
 
 pub(super) fn pack_indices(indices: &[u32]) -> Vec<u8> {
     let width = num_required_bits(indices.iter().fold(1, |all, index| all | index).into());
-    if indices.is_empty() || changes(indices) * SHORT_RUN < indices.len() {
-        let mut runs = RleEncoder::new_from_buf(width, vec![width]);
-        indices.iter().for_each(|index| runs.put((*index).into()));
-        return runs.consume();
-    }
-    let (groups, rest) = indices.as_chunks::<8>();
-    let mut out = Vec::with_capacity(512 + groups.len() * usize::from(width));
+    let mut out = Vec::with_capacity(512 + indices.len() * usize::from(width) / 8);
     out.push(width);
-    put_varint(&mut out, (indices.len().div_ceil(8) as u64) << 1 | 1);
-    pack(groups.as_flattened(), width, &mut out);
-    if !rest.is_empty() {
-        pack(&std::array::from_fn::<_, 8, _>(|at| *rest.get(at).unwrap_or(&0)), width, &mut out);
+    let (mut packed, mut at) = (0, 0);
+    if changes(indices) * SHORT_RUN < indices.len() {
+        // Packed indices come in groups of eight, so a run can only begin after such a group.
+        while let Some(&group @ [index, ..]) = indices[at..].first_chunk::<8>() {
+            if group != [index; 8] {
+                at += 8;
+                continue;
+            }
+            put_packed(&indices[packed..at], width, &mut out);
+            let eights = indices[at..].as_chunks().0.iter().take_while(|it| **it == group).count();
+            let rest = indices[at + 8 * eights..].iter().take_while(|it| **it == index).count();
+            put_varint(&mut out, (8 * eights as u64 + rest as u64) << 1);
+            out.extend_from_slice(&index.to_le_bytes()[..usize::from(width).div_ceil(8)]);
+            at += 8 * eights + rest;
+            packed = at;
+        }
     }
+    put_packed(&indices[packed..], width, &mut out);
     out
+}
+
+/// Zeros fill the last group.
+fn put_packed(indices: &[u32], width: u8, out: &mut Vec<u8>) {
+    let (groups, rest) = indices.as_chunks::<8>();
+    if !indices.is_empty() {
+        put_varint(out, (indices.len().div_ceil(8) as u64) << 1 | 1);
+        pack(groups.as_flattened(), width, out);
+    }
+    if !rest.is_empty() {
+        pack(&std::array::from_fn::<_, 8, _>(|at| *rest.get(at).unwrap_or(&0)), width, out);
+    }
 }
 
 pub(super) trait Integer:

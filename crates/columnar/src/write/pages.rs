@@ -8,7 +8,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, ColumnChunkMetaDataBuilder, P
 use parquet::schema::types::ColumnDescPtr;
 
 use super::budget::EncodingBudget;
-use super::compress;
+use super::compress::{self, Estimates};
 use super::dictionary::Dictionary;
 use super::fallback::Fallback;
 use super::packing::{levels, pack_indices};
@@ -35,6 +35,7 @@ pub(super) struct Pages {
     uncompressed_bytes: usize,
     /// With these, Iceberg's readers skip a row group whose dictionary lacks the value they want.
     encodings: Vec<PageEncodingStats>,
+    estimates: Estimates,
 }
 
 impl Pages {
@@ -74,7 +75,7 @@ impl Pages {
     ) -> Result<Size> {
         let (rows, levels) = (valid.len(), levels(valid));
         let uncompressed = levels.len() + head.len() + values.len();
-        let frame = compress::page(&levels, head, values, budget)?;
+        let frame = compress::page(&levels, head, values, &mut self.estimates, budget)?;
         self.rows += rows;
         Ok(Size { compressed: self.add(DATA, encoding, rows, uncompressed, frame), uncompressed })
     }
@@ -87,6 +88,7 @@ impl Pages {
         budget: &mut EncodingBudget,
     ) -> Result<()> {
         let lengths = if physical == Physical::Bytes { 4 * entries.len() } else { 0 };
+        self.estimates = Estimates::default();
         let frame = compress::dictionary(entries, lengths > 0, budget)?;
         let (bytes, others) = (lengths + entries.bytes().len(), self.pieces.len());
         self.dictionary_bytes =

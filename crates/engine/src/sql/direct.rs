@@ -9,10 +9,7 @@ use std::cell::OnceCell;
 use std::iter::zip;
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryArray, BooleanArray, BooleanBufferBuilder,
-    FixedSizeBinaryArray, RecordBatch,
-};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{FilterBuilder, FilterPredicate};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
@@ -21,15 +18,15 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::Expr;
-use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
-use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use datafusion::physical_expr::PhysicalExpr;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use itertools::Itertools;
 use rebundle_abi::dense::FieldReader;
 use rebundle_columnar::is_true;
-use rebundle_kernels::{even_offsets, even_width};
+use rebundle_kernels::{set_places, take};
 
 use self::runs::ByRuns;
+use super::casts::bind;
 use super::growth::{self, Growth};
 use super::pipeline::{Step, column, columns_used, is_cheap, position};
 use crate::batches::{assemble, small_slices};
@@ -149,21 +146,16 @@ impl Stage {
     }
 }
 
-/// Arrow would work out each offset by itself, even where all values have one width.
+/// Arrow copies bytes a run of rows at a time, which takes a call for each.
 fn filter(array: &ArrayRef, rows: &Selection) -> Result<ArrayRef> {
-    let even =
-        array.as_binary_opt::<i32>().filter(|_| rows.count() < array.len()).and_then(as_fixed);
-    let Some(even) = even else { return Ok(rows.filter.filter(array)?) };
-    let kept = rows.filter.filter(&even)?;
-    let (width, values, nulls) = kept.as_fixed_size_binary().clone().into_parts();
-    let offsets = even_offsets(width as usize, rows.count());
-    Ok(Arc::new(BinaryArray::try_new(offsets, values, nulls)?))
-}
-
-fn as_fixed(array: &BinaryArray) -> Option<FixedSizeBinaryArray> {
-    let width = even_width(array.offsets()).filter(|width| *width > 0)?;
-    let values = array.values().slice_with_length(array.offsets()[0] as usize, width * array.len());
-    Some(FixedSizeBinaryArray::new(width as i32, values, array.nulls().cloned()))
+    let is_bytes = matches!(
+        array.data_type(),
+        DataType::Binary | DataType::Utf8 | DataType::FixedSizeBinary(_)
+    );
+    Ok(match is_bytes && rows.count() < array.len() {
+        true => take(std::slice::from_ref(array), rows.vector())?.remove(0),
+        false => rows.filter.filter(array)?,
+    })
 }
 
 /// Some rows of a batch.
@@ -184,11 +176,7 @@ impl Selection {
     }
 
     fn vector(&self) -> &[u32] {
-        self.vector.get_or_init(|| {
-            let mut vector = Vec::with_capacity(self.count());
-            self.mask.set_slices().for_each(|(start, end)| vector.extend(start as u32..end as u32));
-            vector
-        })
+        self.vector.get_or_init(|| set_places(&self.mask))
     }
 
     /// Those that are `kept`, which has a bit for each of them.
@@ -246,10 +234,8 @@ impl Evaluator {
         };
         let input = used.iter().map(field).collect();
         let input = DFSchema::from_unqualified_fields(input, schema.metadata().clone())?;
-        let planning = PhysicalPlanningContext::default();
-        let bind = |e| create_physical_expr(e, &input, session.execution_props(), &planning);
         let by_runs = exprs.iter().map(|it| ByRuns::new(it, &input, session)).try_collect()?;
-        let exprs: Vec<_> = exprs.iter().map(bind).try_collect()?;
+        let exprs: Vec<_> = exprs.iter().map(|it| bind(it, &input, session)).try_collect()?;
         let growth = Growth::of(&exprs)?;
         let columns = used.into_iter().filter(|at| *at < width).collect();
         Ok(Self { fields, columns, input: Arc::clone(input.inner()), exprs, by_runs, growth })

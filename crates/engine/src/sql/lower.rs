@@ -11,11 +11,11 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::{Expr, cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, cast};
 use itertools::Itertools;
 use rebundle_abi::{CANONICAL_HEX, dense};
 
-use super::choose::choice;
+use super::choose::{choice, is_choice, short_and_dense};
 use super::direct::Direct;
 use super::pipeline::{Step, by_position, position};
 use crate::batches::assemble;
@@ -26,7 +26,10 @@ pub fn lower(steps: Vec<Step>, actual: &SchemaRef, session: &SessionState) -> Re
     for step in steps {
         let planned = by_position(step.input.fields())?;
         let actual = Arc::clone(direct.output().unwrap_or(actual));
-        let step = step.rewrite(|expr| lower_expr(expr, true, &planned, &actual))?;
+        let mut step = step.rewrite(|expr| lower_expr(expr, true, &planned, &actual))?;
+        for output in &mut step.outputs {
+            *output = short_and_dense(output).unwrap_or_else(|| std::mem::take(output));
+        }
         direct.push(&step, &actual, session)?;
     }
     Ok(direct)
@@ -59,10 +62,15 @@ pub fn lower_expr(
             let ty = actual.field(position(column)).data_type();
             matches!(ty, DataType::Binary | DataType::FixedSizeBinary(_))
         }
-        other => dense::fixed_width(other).is_some(),
+        other => {
+            let is_binary = || other.get_type(planned).is_ok_and(|it| it.is_binary());
+            dense::fixed_width(other).is_some()
+                || dense::without_views(other).is_some() && is_binary()
+        }
     };
-    let expr =
-        dense::equality(&expr, is_dense_bytes).or_else(|| choice(&expr, planned)).unwrap_or(expr);
+    let expr = dense::equality(&expr, is_dense_bytes)
+        .or_else(|| choice(&expr, may_be_dense, planned))
+        .unwrap_or(expr);
     let takes_dense = match &expr {
         Expr::IsNull(_) | Expr::IsNotNull(_) => true,
         // It gives the layout that it is given, and no fixed width has room for both spellings.
@@ -70,13 +78,13 @@ pub fn lower_expr(
             let ty = call.args[0].try_as_col().map(|it| actual.field(position(it)).data_type());
             may_be_dense && matches!(ty, Some(DataType::Binary | DataType::Utf8))
         }
-        _ => dense::takes_dense(&expr),
+        _ => dense::takes_dense(&expr) || is_choice(&expr),
     };
     let operand = |operand| lower_expr(operand, takes_dense, planned, actual).map(Transformed::yes);
     let expr = stacker::maybe_grow(64 << 10, 1 << 20, || expr.map_children(operand))?.data;
     Ok(match dense::fixed_width(&expr) {
         Some(fixed) if may_be_dense => fixed,
         Some(fixed) => dense::views(fixed),
-        None => dense::text(&expr).filter(|_| may_be_dense).unwrap_or(expr),
+        None => dense::without_views(&expr).filter(|_| may_be_dense).unwrap_or(expr),
     })
 }

@@ -7,6 +7,7 @@
 //! tables that are read whole into projections, and [`stages`] cuts a plan that needs rows of several
 //! bundles into ones that do not.
 
+mod casts;
 mod choose;
 mod class;
 mod condition;

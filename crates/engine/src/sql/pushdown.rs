@@ -12,12 +12,11 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::Expr;
-use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
-use datafusion::physical_expr::create_physical_expr;
 use itertools::Itertools;
 use rebundle_abi::dense;
 use rebundle_columnar::{ColumnPredicate, Prune, is_true};
 
+use super::casts::bind;
 use super::lower::lower_expr;
 use super::pipeline::{by_position, column, columns_used, substitute};
 use super::{normal, one_of, prune};
@@ -81,8 +80,7 @@ fn predicate(test: &Expr, field: &FieldRef, session: &SessionState) -> Result<Co
     };
     let alone = by_position(&[Arc::new(Field::new("", given.clone(), true))])?;
     let test = lower_expr(test, true, &alone, alone.as_arrow())?;
-    let planning = PhysicalPlanningContext::default();
-    let test = create_physical_expr(&test, &alone, session.execution_props(), &planning)?;
+    let test = bind(&test, &alone, session)?;
     let passing = move |values: ArrayRef| -> Result<BooleanBuffer> {
         let values = RecordBatch::try_new(Arc::clone(alone.inner()), vec![values])?;
         Ok(is_true(test.evaluate(&values)?.into_array(values.num_rows())?.as_boolean()))

@@ -103,11 +103,25 @@ fn parsed_ten(exponent: f64) -> Option<f64> {
     format!("1e{exponent}").parse().ok()
 }
 
+/// None unless every power is among the [`TENS`], or null.
+fn listed_tens(bases: &ArrayRef, exponents: &ArrayRef) -> Option<Float64Array> {
+    let [bases, exponents] = [bases, exponents].map(|it| it.as_primitive::<Float64Type>());
+    let tens = &TENS[..];
+    let ten =
+        |it: f64| tens.get(it as usize).filter(|_| f64::from(it as u8) == it).copied().ok_or(());
+    let are_tens = bases.null_count() == 0 && bases.values().iter().all(|it| *it == 10.0);
+    are_tens.then(|| exponents.try_unary(ten).ok())?
+}
+
 impl Around for PowersOfTen {
     fn invoke(&self, function: &ScalarUDF, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let rows = call.number_rows;
         let [bases, exponents] = [0, 1].map(|at| call.args[at].to_array(rows));
-        let columns = [bases?, exponents?, function.invoke_with_args(call)?.into_array(rows)?];
+        let (bases, exponents) = (bases?, exponents?);
+        if let Some(tens) = listed_tens(&bases, &exponents) {
+            return Ok(ColumnarValue::Array(Arc::new(tens)));
+        }
+        let columns = [bases, exponents, function.invoke_with_args(call)?.into_array(rows)?];
         let [bases, exponents, powers] =
             columns.each_ref().map(|it| it.as_primitive::<Float64Type>());
         let powers = izip!(bases, exponents, powers).map(|(base, exponent, power)| {

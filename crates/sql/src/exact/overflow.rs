@@ -192,7 +192,7 @@ impl ScalarUDFImpl for Checked {
             Operation::Multiply => (on_both(numeric::mul), "a multiplication"),
             Operation::ShiftLeft => (shift(&call, |value, by| value << by), "a shift"),
             Operation::ShiftRight => (shift(&call, |value, by| value >> by), "a shift"),
-            Operation::Narrow(ty) => (call.args[0].cast_to(ty, None), "a sum"),
+            Operation::Narrow(ty) => (rebundle_abi::dense::cast_value(&call.args[0], ty), "a sum"),
         };
         let ty = call.return_type();
         let wider = match self.operation {

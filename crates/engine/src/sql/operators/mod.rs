@@ -1,5 +1,5 @@
 //! Runs any plan in one partition and in bounded memory, on DataFusion's operators and a few of ours.
-//! A step of a block-local plan, or a small call of a stage, is first tried [in memory](in_memory).
+//! A step of a row-wise or block-local plan, or a small call of a stage, is first tried [in memory](in_memory).
 
 mod as_of;
 mod bounded;
@@ -22,6 +22,7 @@ mod window;
 use std::sync::Arc;
 
 use datafusion::error::Result;
+use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool};
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -52,6 +53,8 @@ use crate::sql::order::keep_unnested_sorts;
 const OUTPUT_ROWS: usize = 8192;
 /// A larger call is unlikely to fit in memory, and its input would be read twice.
 const SMALL_CALL_ROWS: u64 = 1 << 18;
+/// A task of row-wise functions gives the operators' memory to its writers.
+const ROW_WISE_BYTES: usize = 16 << 20;
 
 pub struct Operators {
     in_memory: Option<InMemory>,
@@ -104,7 +107,7 @@ impl Operators {
         let (whole, plan) = (plan.clone(), routes.cut(plan, &session)?);
         let physical = physical(&plan, &session).await?;
         let is_stateless = !any_node(&plan, keeps_state);
-        let in_memory = ((by_block || routes.is_of_stage) && is_stateless)
+        let in_memory = ((splitting != Splitting::Never || routes.is_of_stage) && is_stateless)
             .then(|| InMemory::compile(&whole, routes, &session));
         let in_memory = in_memory.and_then(Result::ok);
         let template =
@@ -129,9 +132,9 @@ impl Operators {
     pub async fn execute(&self, mut call: Call) -> Result<Rows> {
         call.frugal |= rebundle_sql::skips_first_try(&self.session);
         let is_small =
-            self.splitting == Splitting::Blocks || call.rows.iter().sum::<u64>() <= SMALL_CALL_ROWS;
+            self.splitting != Splitting::Never || call.rows.iter().sum::<u64>() <= SMALL_CALL_ROWS;
         if let Some(in_memory) = self.in_memory.as_ref().filter(|_| is_small && !call.frugal) {
-            if let Ok(Held { batch, memory }) = in_memory.run(&call, &self.session).await {
+            if let Ok(Held { batch, memory }) = in_memory.run(&call, &self.step_pool()).await {
                 let batches = slices(batch, OUTPUT_ROWS).inspect(move |_| _ = &memory);
                 return Ok(stream::iter(batches).map(Ok).boxed());
             }
@@ -155,6 +158,15 @@ impl Operators {
             .with_extension(Arc::new(CallInputs(call.inputs)))
             .with_extension(Arc::new(SourceRows(call.rows.into_iter().max().unwrap_or(0))));
         Ok(execute_stream(plan, context(&self.session, config))?.boxed())
+    }
+
+    fn step_pool(&self) -> Arc<dyn MemoryPool> {
+        match self.splitting {
+            Splitting::Rows => Arc::new(GreedyMemoryPool::new(ROW_WISE_BYTES)),
+            Splitting::Blocks | Splitting::Never => {
+                Arc::clone(&self.session.runtime_env().memory_pool)
+            }
+        }
     }
 
     async fn quick_plan(&self, rows: &[u64]) -> Result<Arc<dyn ExecutionPlan>> {

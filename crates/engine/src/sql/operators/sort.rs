@@ -5,6 +5,7 @@
 //! Its sort also needs more memory in order to spill, so it can fail just when memory is short.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt32Array};
@@ -200,11 +201,21 @@ impl Operator for Sort {
 
 /// The places of `keys` in rising order. Equal keys keep theirs.
 pub fn order(keys: &Rows) -> Vec<u32> {
+    let all = Vec::from_iter(0..keys.num_rows() as u32);
+    order_within(keys, &all, std::iter::once(0..all.len()))
+}
+
+/// The same for each of some `parts` of these `rows` by itself. In each, the rows rise.
+pub fn order_within(
+    keys: &Rows,
+    rows: &[u32],
+    parts: impl Iterator<Item = Range<usize>>,
+) -> Vec<u32> {
     let key = |row: u32| keys.row(row as usize).data();
-    let mut entries: Vec<Entry> = (0..keys.num_rows() as u32).map(|row| (0, row)).collect();
+    let mut entries: Vec<Entry> = rows.iter().map(|row| (0, *row)).collect();
     // Runs of entries whose keys agree on so many bytes.
-    let mut ties = vec![(0..entries.len(), 0)];
-    while let Some((run, agreed)) = ties.pop() {
+    let (mut parts, mut ties) = (parts.filter(|it| it.len() > 1).map(|it| (it, 0)), Vec::new());
+    while let Some((run, agreed)) = ties.pop().or_else(|| parts.next()) {
         let (mut start, tied) = (run.start, &mut entries[run]);
         for (word, row) in tied.iter_mut() {
             *word = first_word(&key(*row)[agreed..]);
@@ -223,9 +234,10 @@ pub fn order(keys: &Rows) -> Vec<u32> {
 
 /// Padded with zeros.
 fn first_word(bytes: &[u8]) -> u64 {
-    u64::from_be_bytes(bytes.first_chunk().copied().unwrap_or_else(|| {
-        let mut padded = [0; 8];
-        padded[..bytes.len()].copy_from_slice(bytes);
-        padded
-    }))
+    u64::from_be_bytes(
+        bytes
+            .first_chunk()
+            .copied()
+            .unwrap_or_else(|| std::array::from_fn(|at| bytes.get(at).copied().unwrap_or(0))),
+    )
 }

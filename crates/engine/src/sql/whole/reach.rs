@@ -21,6 +21,7 @@ use super::keys::{Times, ordinals};
 use super::place;
 use super::side::Shape;
 use super::table::{Subset, WholeTable};
+use crate::sql::casts::quicken;
 use crate::sql::{Pushdown, prune};
 
 /// A key of a side that rises with one column of its largest `table`.
@@ -62,7 +63,10 @@ impl Reach {
                 table: WholeTable { subset: None, ..table.into_iter().next()? },
                 others,
                 expr: expr.clone(),
-                of_column: session.create_physical_expr(of_column.unalias(), &column).ok()?,
+                of_column: session
+                    .create_physical_expr(of_column.unalias(), &column)
+                    .and_then(quicken)
+                    .ok()?,
                 column: Arc::clone(column.inner()),
                 is_reversed: shape.looks_ahead(),
             })

@@ -14,9 +14,10 @@ use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::aggregate::{AggregateFunctionExpr, LoweredAggregateBuilder};
 use itertools::Itertools;
 use rebundle_columnar::is_true;
+use rebundle_kernels::NULL;
+use rebundle_kernels::keys::{KeyTable, is_key};
 
 use super::held::Held;
-use super::keys::{KeyTable, NONE, is_key};
 use super::{Node, Step, encode_order};
 use crate::batches::assemble;
 
@@ -89,10 +90,10 @@ impl Aggregate {
         }
         let order = encode_order(self.function.order_bys(), rows)?;
         let wants_last = self.function.fun().name() == "last_value";
-        let mut ends = vec![NONE; groups.len()];
+        let mut ends = vec![NULL; groups.len()];
         for row in counted.set_indices() {
             let end = &mut ends[groups.numbers[row]];
-            if *end == NONE || (order.row(row) < order.row(*end as usize)) != wants_last {
+            if *end == NULL || (order.row(row) < order.row(*end as usize)) != wants_last {
                 *end = row as u32;
             }
         }
@@ -112,7 +113,7 @@ fn firsts(
 ) -> Result<BooleanBuffer> {
     let is_counted = |row: usize| counted.as_ref().is_none_or(|it| it.value(row));
     let numbers =
-        zip(&groups.numbers, 0..).map(|(it, row)| if is_counted(row) { *it } else { NONE });
+        zip(&groups.numbers, 0..).map(|(it, row)| if is_counted(row) { *it } else { NULL });
     let numbers: ArrayRef = Arc::new(UInt32Array::from_iter_values(numbers));
     let distinct = step.number(&[&[numbers], arguments].concat())?;
     let (firsts, numbers) = (&distinct.keys.firsts, &distinct.keys.numbers);

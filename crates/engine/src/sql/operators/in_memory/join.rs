@@ -3,7 +3,6 @@
 
 use std::iter::zip;
 use std::ops::Range;
-use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::SchemaRef;
@@ -11,11 +10,11 @@ use datafusion::common::JoinType;
 use datafusion::error::Result;
 use itertools::Itertools;
 use rebundle_columnar::is_true;
+use rebundle_kernels::keys::KeyTable;
+use rebundle_kernels::{NULL, count_nulls, set_places};
 
 use super::held::Held;
-use super::keys::{KeyTable, NONE};
 use super::{Map, Node, Step};
-use crate::batches::assemble;
 
 pub struct Join {
     pub sides: [Side; 2],
@@ -62,16 +61,19 @@ impl Join {
             };
             let tested =
                 [tested(left_side, &left, &pairs.left)?, tested(right_side, &right, &pairs.right)?];
-            let answers = condition.run(beside(&condition.input, tested)?.batch, step).await?;
-            let passed = is_true(answers.column(0).as_boolean());
-            let pick = |rows: &[u32]| passed.set_indices().map(|at| rows[at]).collect();
+            let answers =
+                condition.run(Held::beside(&condition.input, tested)?.batch, step).await?;
+            let passed = set_places(&is_true(answers.column(0).as_boolean()));
+            let pick = |rows: &[u32]| passed.iter().map(|at| rows[*at as usize]).collect();
             pairs = Pairs { left: pick(&pairs.left), right: pick(&pairs.right) };
         }
         let pairs = pairs.of_kind(self.kind, 0..left.num_rows() as u32);
         let left = left_side.output(left, &pairs.left, step).await?;
         match self.gives_right() {
-            true => beside(schema, [left, right_side.output(right, &pairs.right, step).await?]),
-            false => beside(schema, [left]),
+            true => {
+                Held::beside(schema, [left, right_side.output(right, &pairs.right, step).await?])
+            }
+            false => Held::beside(schema, [left]),
         }
     }
 
@@ -98,13 +100,13 @@ impl Side {
 impl Pairs {
     fn firsts(mut numbers: Vec<u32>, table: &KeyTable) -> Self {
         let mut left = (0..numbers.len() as u32).collect_vec();
-        if numbers.contains(&NONE) {
+        if count_nulls(&numbers) > 0 {
             // Nothing could predict which rows match, so there is no branch on that.
             let mut count = 0;
             for row in 0..numbers.len() {
                 let number = numbers[row];
                 (left[count], numbers[count]) = (row as u32, number);
-                count += usize::from(number != NONE);
+                count += usize::from(number != NULL);
             }
             left.truncate(count);
             numbers.truncate(count);
@@ -120,10 +122,10 @@ impl Pairs {
         table: &KeyTable,
         charge: impl Fn(usize) -> Result<()>,
     ) -> Result<Self> {
-        let (starts, rows) = table.rows_by_key();
+        let by_key = table.rows_by_key();
         let matches = |number: &u32| match *number {
-            NONE => &[],
-            at => &rows[starts[at as usize] as usize..starts[at as usize + 1] as usize],
+            NULL => &[],
+            at => &by_key.rows[by_key.places(at)],
         };
         let count: usize = numbers.iter().map(|it| matches(it).len()).sum();
         // Each later stage copies the pairs once.
@@ -144,6 +146,11 @@ impl Pairs {
                 self.left.dedup();
                 self
             }
+            JoinType::Left if self.left.is_sorted_by(|a, b| a < b) => {
+                let mut right = vec![NULL; rows.len()];
+                zip(self.left, self.right).for_each(|(row, other)| right[row as usize] = other);
+                Self { left: rows.collect(), right }
+            }
             _ => {
                 let (mut kept, mut matches) =
                     (Self::default(), zip(self.left, self.right).peekable());
@@ -153,20 +160,11 @@ impl Pairs {
                         is_matched = true;
                         kept.right.extend((kind == JoinType::Left).then_some(right));
                     }
-                    kept.right.extend((!is_matched).then_some(NONE));
+                    kept.right.extend((!is_matched).then_some(NULL));
                     kept.left.resize(kept.right.len(), row);
                 }
                 kept
             }
         }
     }
-}
-
-/// The columns of all `parts`, which have equally many rows.
-fn beside<const N: usize>(schema: &SchemaRef, parts: [Held; N]) -> Result<Held> {
-    let columns = parts.iter().flat_map(|it| it.columns()).map(Arc::clone).collect();
-    let batch = assemble(schema, columns, parts[0].num_rows())?;
-    let memory = parts[0].memory.new_empty();
-    memory.grow(parts.iter().map(|it| it.memory.size()).sum());
-    Ok(Held { batch, memory })
 }

@@ -17,11 +17,12 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_planner::create_window_expr;
 use itertools::Itertools;
 use rebundle_abi::ORDER_GUARD;
+use rebundle_kernels::keys::is_key;
 
 use super::group::{Aggregate, Group};
 use super::join::{Join, Side};
-use super::keys::is_key;
 use super::stock::Stock;
+use super::unnest::Unnest;
 use super::wanted::{Wanted, is_field, numbered, planned_types, split};
 use super::window::Window;
 use super::{Kind, Map, Node};
@@ -55,6 +56,7 @@ impl Lowering<'_> {
                 LogicalPlan::Join(it) => self.join(it, exprs)?,
                 LogicalPlan::Aggregate(it) => self.group(it, exprs)?,
                 LogicalPlan::Window(it) => self.window(it, exprs)?,
+                LogicalPlan::Unnest(it) => self.unnest(it, exprs)?,
                 LogicalPlan::Sort(it) => self.sort(it, exprs)?,
                 _ => None,
             };
@@ -245,27 +247,56 @@ impl Lowering<'_> {
         let input = self.node(&plan.input, &wanted)?.with_planned(0..arguments.0.len())?;
 
         let number = Arc::new(Field::new("", DataType::UInt32, false));
-        let with_number = numbered(input.schema.fields().iter().chain([&number]));
+        let with_number =
+            numbered(input.schema.fields()[..arguments.0.len()].iter().chain([&number]));
         let logical = DFSchema::try_from(Arc::clone(&with_number))?;
         let props = self.session.execution_props();
         let bind = |call| create_window_expr(call, &logical, props, &Default::default());
         let functions: Vec<_> = calls.iter().map(bind).try_collect()?;
         let added: Vec<_> = functions.iter().map(|it| it.field()).try_collect()?;
-        let schema = numbered(with_number.fields().iter().chain(&added));
-        let planned = input.planned.fields().iter().chain([&number]);
-        let planned = numbered(planned.chain(&plan.schema.fields()[width..]));
-        let by_number = Arc::new(Column::new(&wanted.len().to_string(), wanted.len()));
-        let by_number = PhysicalSortExpr::new(by_number, SortOptions::default());
-        let order =
-            [by_number.clone()].into_iter().chain(functions[0].order_by().to_vec()).collect();
-        let functions = Windows { keys: vec![by_number], functions, output: Arc::clone(&schema) };
-        let window = Window { input, partition, numbered: with_number, order, functions };
+        let schema = numbered(input.schema.fields().iter().chain(&added));
+        let planned = numbered(input.planned.fields().iter().chain(&plan.schema.fields()[width..]));
+        let by_number = Arc::new(Column::new(&arguments.0.len().to_string(), arguments.0.len()));
+        let keys = vec![PhysicalSortExpr::new(by_number, SortOptions::default())];
+        let output = numbered(with_number.fields().iter().chain(&added));
+        let functions = Windows { keys, functions, output };
+        let window = Window { input, partition, numbered: with_number, functions };
 
-        let results = own[1].0.iter().map(|it| wanted.len() + 1 + columns_used([it])[0]);
+        let results = own[1].0.iter().map(|it| wanted.len() + columns_used([it])[0]);
         let places = kept.into_iter().chain(results).collect_vec();
         let above =
             above.into_iter().map(|it| substitute(it, |at| column(places[at]))).try_collect()?;
         self.map(Node::new(schema, planned, Kind::Window(window)), Vec::new(), above).map(Some)
+    }
+
+    fn unnest(&mut self, plan: &logical::Unnest, exprs: &[Expr]) -> Result<Option<Node>> {
+        let lists = plan.list_type_columns.iter().map(|it| it.0).collect_vec();
+        let item = |(at, how): &(usize, logical::ColumnUnnestList)| match plan
+            .input
+            .schema()
+            .field(*at)
+            .data_type()
+        {
+            DataType::List(item) if how.depth == 1 => Some(Arc::clone(item)),
+            _ => None,
+        };
+        let items: Option<Vec<_>> = plan.list_type_columns.iter().map(item).collect();
+        let Some(items) = items.filter(|_| plan.struct_type_columns.is_empty()) else {
+            return Ok(None);
+        };
+        // Each output is then a column of the input, or an item of one.
+        let of_input = |it: &Expr| substitute(it.clone(), |at| column(plan.dependency_indices[at]));
+        let exprs: Vec<_> = exprs.iter().map(of_input).try_collect()?;
+        let mut wanted = Wanted(lists.iter().map(|at| column(*at)).collect());
+        let above = wanted.take(&exprs, |part| {
+            let is_item = || columns_used([part]).iter().any(|it| lists.contains(it));
+            matches!(part, Expr::Column(_)) || is_field(part) && !is_item()
+        })?;
+        let input = self.node(&plan.input, &wanted.0)?;
+        let [schema, planned] = [&input.schema, &input.planned]
+            .map(|it| numbered(items.iter().chain(&it.fields()[lists.len()..])));
+        let unnest = Unnest { input, lists: lists.len(), options: plan.options.clone() };
+        self.map(Node::new(schema, planned, Kind::Unnest(unnest)), Vec::new(), above).map(Some)
     }
 
     fn sort(&mut self, plan: &logical::Sort, exprs: &[Expr]) -> Result<Option<Node>> {

@@ -6,11 +6,11 @@
 mod group;
 mod held;
 mod join;
-mod keys;
 mod lower;
 mod stock;
 #[cfg(test)]
 mod tests;
+mod unnest;
 mod wanted;
 mod window;
 
@@ -24,21 +24,22 @@ use datafusion::common::tree_node::{TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, plan_err};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use datafusion::physical_expr::PhysicalSortExpr;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rebundle_abi::dense::cast_layout;
+use rebundle_kernels::keys::{KeyTable, ROW_BYTES};
 use rebundle_sql::{any_node, canonical_keys};
 
 use self::group::Group;
 pub use self::held::Held;
 use self::join::Join;
-use self::keys::{KeyTable, ROW_BYTES};
 use self::lower::{Lowering, every_column};
 use self::stock::Stock;
+use self::unnest::Unnest;
 use self::wanted::numbered;
 use self::window::Window;
 use crate::batches::assemble;
@@ -73,6 +74,7 @@ enum Kind {
     Join(Join),
     Group(Group),
     Window(Window),
+    Unnest(Unnest),
     Sort(Node, Vec<PhysicalSortExpr>),
     Stock(Stock),
 }
@@ -124,8 +126,8 @@ impl InMemory {
         Ok(Self { output: Arc::new(Schema::new(fields.collect_vec())), root })
     }
 
-    pub async fn run(&self, call: &Call, session: &SessionState) -> Result<Held> {
-        let memory = MemoryConsumer::new("a step").register(&session.runtime_env().memory_pool);
+    pub async fn run(&self, call: &Call, pool: &Arc<dyn MemoryPool>) -> Result<Held> {
+        let memory = MemoryConsumer::new("a step").register(pool);
         let step = Step { inputs: call.inputs.clone(), cache: call.cache.clone(), memory };
         let Held { batch, memory } = self.root.run(&step).await?;
         Ok(Held {
@@ -193,6 +195,7 @@ impl Node {
                 Kind::Join(join) => join.run(schema, step).await,
                 Kind::Group(group) => group.run(schema, step).await,
                 Kind::Window(window) => window.run(schema, step).await,
+                Kind::Unnest(unnest) => unnest.run(schema, step).await,
                 Kind::Sort(input, keys) => {
                     let rows = input.run(step).await?;
                     let memory = memory.new_empty();

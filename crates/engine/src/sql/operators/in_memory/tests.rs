@@ -61,7 +61,7 @@ async fn in_memory(operators: &Operators, call: &Call) -> Result<Held> {
         .in_memory
         .as_ref()
         .expect("the plan was not lowered")
-        .run(call, &operators.session)
+        .run(call, &operators.step_pool())
         .await
 }
 
@@ -117,6 +117,11 @@ fn queries() -> Vec<String> {
          FROM a WINDOW w AS (PARTITION BY block_number, hash ORDER BY id)",
         "SELECT u.id, x, b.name FROM (SELECT block_number, id, unnest([n, id]) AS x FROM a) u
          JOIN b ON b.block_number = u.block_number AND b.id = x",
+        "SELECT id, unnest(range(n)) AS x, unnest([name, 'last']) AS y FROM a",
+        "SELECT id, hash, u.x, u.at FROM a CROSS JOIN unnest(range(n)) WITH ORDINALITY u(x, at)",
+        "SELECT id, u.x FROM a LEFT JOIN unnest(range(n)) u(x) ON true",
+        "SELECT s.id, u.x.k AS k, l FROM (SELECT id, [{'k': hash}, {'k': NULL}] AS l FROM a) s, unnest(l) u(x)",
+        "SELECT id, rank() OVER (PARTITION BY block_number ORDER BY name DESC, n) AS r, hash FROM a",
         "SELECT a.id, v.label, b.n FROM a JOIN b USING (block_number, id)
          JOIN (VALUES (1, 'one'), (2, 'two')) v(n, label) ON v.n = a.n",
         "SELECT x + x AS y, x, name FROM (SELECT a.n * b.n AS x, b.name FROM a JOIN b USING (block_number, id))",
