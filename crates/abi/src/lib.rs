@@ -1,4 +1,4 @@
-//! SQL functions for ABI decoding and 256-bit numbers. `docs/abi.md` is their reference.
+//! SQL functions for ABI decoding and 256-bit numbers. `docs/reference/decoding.md` is their reference.
 //!
 //! Data that does not fit a signature gives null, and work and memory stay proportional to the
 //! input. A result's type depends on the signature alone.

@@ -29,7 +29,6 @@ mod plain;
 mod plan;
 mod predicate;
 mod projection;
-mod recycled;
 mod runs;
 mod selection;
 mod spill;

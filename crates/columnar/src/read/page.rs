@@ -17,7 +17,6 @@ use zstd::zstd_safe::{DCtx, get_error_name};
 
 use super::lz77::{self, Format, SPARE_BYTES};
 use super::plain::Plain;
-use super::recycled::Recycled;
 use super::runs::Runs;
 use crate::page_header::{PageHeader, PageKind};
 
@@ -120,14 +119,6 @@ fn decompress(codec: Compression, body: Bytes, plain: usize, size: usize) -> Res
     else {
         return Err(invalid("a page's levels are longer than the page"));
     };
-    if matches!(codec, Compression::LZ4_RAW | Compression::SNAPPY) && expected > 0 {
-        let format = if codec == Compression::SNAPPY { Format::Snappy } else { Format::Lz4 };
-        let mut out = Recycled::new(size + SPARE_BYTES);
-        out.0[..plain].copy_from_slice(levels);
-        lz77::decompress(format, packed, &mut out.0[plain..size + SPARE_BYTES])
-            .ok_or_else(|| invalid("a page cannot be decompressed"))?;
-        return Ok(Bytes::from_owner(out).slice(..size));
-    }
     let mut out = Vec::with_capacity(size + SPARE_BYTES);
     out.extend_from_slice(levels);
     // The `parquet` crate would let these two streams grow without limit.
@@ -137,6 +128,14 @@ fn decompress(codec: Compression, body: Bytes, plain: usize, size: usize) -> Res
         _ if expected == 0 => 0,
         Compression::GZIP(_) => bounded(&mut flate2::bufread::MultiGzDecoder::new(packed))?,
         Compression::BROTLI(_) => bounded(&mut brotli::Decompressor::new(packed, 4096))?,
+        Compression::LZ4_RAW | Compression::SNAPPY => {
+            let format = if codec == Compression::SNAPPY { Format::Snappy } else { Format::Lz4 };
+            out.resize(size + SPARE_BYTES, 0);
+            lz77::decompress(format, packed, &mut out[plain..])
+                .ok_or_else(|| invalid("a page cannot be decompressed"))?;
+            out.truncate(size);
+            expected
+        }
         Compression::LZ4 if is_hadoops(packed, &mut out, size) => expected,
         Compression::ZSTD(_) => {
             let mut end = io::Cursor::new(&mut out);
