@@ -32,6 +32,9 @@ class Projects(Pipelines):
 
     def __init__(self, options: Options, folder: Path) -> None:
         super().__init__(options, folder)
+        self.spaces.append(Space("p2"))
+        if options.load == "stages":  # The kills within switches leave little time for long faults.
+            self.kinds = [it for it in self.kinds if it in ("link", "double", "catalog", "pause")]
         self.projects: dict[str, Project] = {}
         self.switching = {space.name: threading.Event() for space in self.spaces}
         self.turns: dict[str, list[Turn]] = {}
@@ -146,7 +149,7 @@ class Projects(Pipelines):
 
     def refresh_beside_a_rerun(self, rng: random.Random, space: Space) -> None:
         run = f"r{next(self.ids)}"
-        text = chain.PYTHON.format(space=space.name, tag=run, pause=rng.choice([0.5, 2]))
+        text = chain.PYTHON.format(space=space.name, tag=run, pause=rng.choice([0.3, 1]))
         args = ["run", self.file(text, "py"), "--into", f"{space.name}.plain", "--id", run]
         self.note("step", how="rerun", space=space.name, ok=False, project={"plain": run})
         with concurrent.futures.ThreadPoolExecutor() as pool:
@@ -164,6 +167,9 @@ class Projects(Pipelines):
 
     def owner(self, rng: random.Random, space: Space) -> None:
         """Takes every kind of turn before she repeats one."""
+        if self.options.load == "stages":
+            self.staged_apply(rng, space)
+            return
         if not self.turns.get(space.name):
             turns: list[Turn] = [
                 self.daily_job,
@@ -172,8 +178,7 @@ class Projects(Pipelines):
                 self.staged_apply,
             ]
             rng.shuffle(turns)
-            leading: list[Turn] = [self.refresh_beside_a_rerun, self.staged_apply]
-            self.turns[space.name] = turns + leading[:: rng.choice([1, -1])]
+            self.turns[space.name] = [*turns, self.refresh_beside_a_rerun]
         self.turns[space.name].pop()(rng, space)
 
     # The whole
@@ -188,7 +193,7 @@ class Projects(Pipelines):
         clients = [self.client(self.janitor, self.spaces[0], 6)]
         for space in self.spaces:
             clients += [self.client(self.owner, space, 0.5, "first")]
-            clients += [self.client(self.poller, space, 0.05, "second")] * 2
+            clients += [self.client(self.poller, space, 0.02, "second")]
         return clients
 
     def wind_up(self) -> None:

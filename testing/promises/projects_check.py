@@ -42,12 +42,9 @@ class ProjectsCheck(Check):
             rows = chain.imported(it)
             self.versions[it["space"], it["table"]].append({"t0": it["t0"], "rows": rows})
         self.states = {it["space"]: list(self.replay(it["space"])) for it in self.ops["version"]}
-        self.needs = [
-            "publishes",
-            "restores",
-            "snapshots during a switch",
-            "refreshes that extended",
-        ]
+        self.needs = ["applies", "refreshes that extended"]
+        if self.options["load"] == "stages":
+            self.needs = ["publishes", "restores", "snapshots during a switch"]
 
     def judge(self) -> None:
         super().judge()

@@ -285,7 +285,7 @@ class Reruns(Faults):
         return self.runs[rng.choice(found)] if found else None
 
     def writer(self, rng: random.Random) -> None:
-        table, roll = rng.choices(HOT, [6, 3, 1])[0], rng.random()
+        table, roll = rng.choices(HOT, [6, 3, not self.shape.is_sparse])[0], rng.random()
         if roll < 0.55:
             kind = rng.choices(
                 ["rows", "sort", "window", "python", "failing", "shrink", "invalid"],
@@ -307,13 +307,23 @@ class Reruns(Faults):
                 args = old["file_args"] if rng.random() < 0.8 else ["redo", old["run"]]
                 self.submit(rng, args, **{key: it for key, it in old.items() if key != "run"})
         elif old := self.pick(rng, lambda it: it["table"] in HOT, 12):
-            kind = rng.choice(["rollback", "rollback", "restore"])
-            args = (
-                ["rollback", old["run"]]
-                if kind == "rollback"
-                else ["restore", old["table"], "--to", old["run"]]
-            )
-            self.submit(rng, args, table=old["table"], kind=kind, subject=old["run"])
+            self.undo(rng, old)
+
+    def undo(self, rng: random.Random, old: Entry, follow: bool | None = None) -> Entry:
+        kind = rng.choice(["rollback", "rollback", "restore"])
+        args = (
+            ["rollback", old["run"]]
+            if kind == "rollback"
+            else ["restore", old["table"], "--to", old["run"]]
+        )
+        return self.submit(rng, args, follow, table=old["table"], kind=kind, subject=old["run"])
+
+    def undoer(self, rng: random.Random) -> None:
+        """Has a table nearly to herself, so that few of her undos are refused."""
+        made = [self.function(rng, HOT[-1], "rows", follow=True) for _ in range(2)]
+        for _ in range(3):
+            made.append(self.undo(rng, rng.choice(made), follow=True))
+            self.read(HOT[-1], rng.choice(["query", "iceberg"]))
 
     def big_writer(self, rng: random.Random) -> None:
         roll, old = (
@@ -434,11 +444,16 @@ class Reruns(Faults):
     def clients(self) -> list[Client]:
         clients: list[Client] = [(self.meddler, 0.8), (self.janitor, 1), (self.importer, 1)]
         if self.shape.wide_tables:
-            clients += [(self.burst, 1), (lambda _: self.get("nodes", "nodes"), 0.2)]
-            return [*clients, (self.writer, 3), (self.reader, 2), (self.watcher, 0.3)]
+            return [
+                *clients,
+                (self.burst, 1),
+                (self.writer, 3),
+                (self.reader, 2),
+                (self.watcher, 0.3),
+            ]
         clients += [(self.writer, 1)] * 5 + [(self.reader, 0.6)] * 3
         if self.shape.is_sparse:
-            return [*clients, (self.watcher, 0.6)]
+            return [*clients, (self.watcher, 0.6), (self.undoer, 0.2)]
         return clients + [(self.watcher, 0.15)] * 2 + [(self.big_writer, 1), (self.publisher, 1)]
 
     def read_surely(self, table: str, way: str) -> None:

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from record import ENDED, NEVER, STATES, Check, Entry
-from shapes import SHAPES, UNFILTERED, sums
+from shapes import ROW_BYTES, SHAPES, UNFILTERED, sums
 
 # A bundle's makers and its import, or None if it has no rows.
 Content = tuple[str, int] | None
@@ -32,6 +32,7 @@ class RerunsCheck(Check):
         super().__init__(record)
         self.shape = SHAPES[self.options["load"]]
         self.memo: dict[tuple[str, int, int], set[Content]] = {}
+        self.shown = functools.cache(self.work_out_shown)
         self.undone_by = functools.cache(self.work_out_undone)
         self.submits: dict[str, list[Entry]] = collections.defaultdict(list)
         for entry in self.ops["submit"]:
@@ -74,18 +75,22 @@ class RerunsCheck(Check):
         self.counts["spoilt cache files"] = sum(it["files"] for it in self.ops["spoilt"])
         self.needs = ["commits", "reads", *["undos"] * self.shape.is_sparse]
         if self.shape.wide_tables:
-            workers = [
-                it for seen in self.ops["nodes"] for it in seen["out"] or [] if it.get("busy_slots")
+            # Runs that share a scan are each charged their part of its bytes.
+            whole = ROW_BYTES * sum(self.shape.size("src", it) for it in range(self.shape.bundles))
+            done = [
+                it for it in self.final.values() if it["counts"]["committed"] == self.shape.bundles
             ]
-            widths = [len(it["jobs"]) // it["busy_slots"] for it in workers]
-            self.counts["sightings of over 16 runs in a slot"] = sum(it > 16 for it in widths)
-            self.counts["runs in a slot at most"] = max(widths, default=0)
-            self.needs += ["sightings of over 16 runs in a slot"]
+            widths = [
+                whole // it["work"]["bytes_read"] for it in done if it["table"] in self.shape.wide()
+            ]
+            self.counts["runs that shared a scan with over 16"] = sum(it > 16 for it in widths)
+            self.needs += ["runs that shared a scan with over 16"]
             self.needs += ["spoilt cache files"] * ("cache" in self.options["faults"])
 
     def statuses(self) -> None:
         # When a bundle was first reported committed.
         self.reported: dict[tuple[str, int], float] = {}
+        self.done_at: dict[str, float] = {}
         outcomes = collections.defaultdict(list)
         for run, views in self.seen.items():
             final = self.final.get(run)
@@ -102,7 +107,9 @@ class RerunsCheck(Check):
                 b * 1000 for b in self.spec[run].get("blocks", [b // 1000 for b in sorted(ends)])
             ]:
                 self.fault("P5 B8", f"{run} has other bundles than were asked for")
-            done_at = min([it["t1"] for it in views if it["state"] == "done"], default=NEVER)
+            done_at = self.done_at[run] = min(
+                [it["t1"] for it in views if it["state"] == "done"], default=NEVER
+            )
             for view in views:
                 counts, at = view["counts"], f"{run} at {view['t0']}"
                 if counts["total"] != sum(counts[it] for it in STATES):
@@ -129,7 +136,7 @@ class RerunsCheck(Check):
                         bundle[it] != end[it] for it in ("state", "job", "rows")
                     ):
                         self.fault("P4 P2 B2", f"{at}: {bundle} became {end}")
-                    if not re.fullmatch(rf"{run}\.{bundle['first_block']}\.[0-7]", bundle["job"]):
+                    if bundle["job"].rstrip("01234567") != f"{run}.{bundle['first_block']}.":
                         self.fault("B1 B4", f"{at}: job {bundle['job']}")
                 whole = (
                     view["state"] in ENDED and counts["committed"] == final["counts"]["committed"]
@@ -161,11 +168,11 @@ class RerunsCheck(Check):
                     )
         for final in self.final.values():
             for bundle in final["bundles"] if final["state"] in ENDED else []:
-                state = (
-                    outcomes[bundle["job"]][-1]["out"]["state"]
-                    if outcomes[bundle["job"]]
-                    else bundle["state"]
-                )
+                views = outcomes[bundle["job"]]
+                views = [
+                    it for it in views if it["phase"] == "final" or it["out"]["state"] != "open"
+                ]
+                state = views[-1]["out"]["state"] if views else bundle["state"]
                 if state != bundle["state"] and {state, bundle["state"]} & {
                     "committed",
                     "superseded",
@@ -484,14 +491,10 @@ class RerunsCheck(Check):
     def window(self, table: str, bundle: int, t0: float, t1: float) -> range:
         """The places in a bundle's history that a read from t0 to t1 may see."""
         chain = self.chain[table, bundle]
-        low = max(
-            n
-            for n, run in enumerate(chain)
-            if not run or self.reported.get((run, bundle), NEVER) < t0
-        )
-        high = min(
-            [n for n, run in enumerate(chain) if run and self.sent[run] > t1], default=len(chain)
-        )
+        low = len(chain) - 1
+        while low and self.reported.get((chain[low], bundle), NEVER) >= t0:
+            low -= 1
+        high = next((n for n, run in enumerate(chain) if run and self.sent[run] > t1), len(chain))
         return range(low, high)
 
     def content(self, table: str, bundle: int, place: int) -> set[Content]:
@@ -572,7 +575,7 @@ class RerunsCheck(Check):
             found.add(frozenset(undone))
         return found
 
-    def shown(self, table: str, bundle: int, place: int) -> set[Content]:
+    def work_out_shown(self, table: str, bundle: int, place: int) -> set[Content]:
         """The same as a reader sees it, to whom an empty bundle is an absent one."""
         return {
             it
@@ -605,9 +608,6 @@ class RerunsCheck(Check):
             ):
                 self.fault("P1 G1", f"{at}: bundle {bundle} of {made} has {got}, not {want}")
         return found
-
-    def was_done(self, run: str, at: float) -> bool:
-        return any(it["state"] == "done" and it["t1"] < at for it in self.seen[run])
 
     def reads(self) -> None:
         floors: dict[tuple[str, int], list[tuple[float, int]]] = collections.defaultdict(list)
@@ -657,7 +657,7 @@ class RerunsCheck(Check):
                         max(
                             n
                             for n, run in enumerate(chain)
-                            if not run or self.was_done(run, read["t0"])
+                            if not run or self.done_at[run] < read["t0"]
                         ),
                         places.stop,
                     )
@@ -690,9 +690,8 @@ class RerunsCheck(Check):
                             "P3 C1",
                             f"{at}: bundle {bundle} went back from {chain[floor]} to {chain[fits[-1]]}",
                         )
-                    floors[table, bundle].append(
-                        (read["t1"], min([n for n in fits if n >= floor], default=0))
-                    )
+                    if (least := min([n for n in fits if n >= floor], default=0)) > floor:
+                        floors[table, bundle].append((read["t1"], least))
                 if got:
                     gens[got[0].split("+")[0]].add(got[1])
         uses = collections.Counter(it.get("tag") for it in self.spec.values())

@@ -28,6 +28,7 @@ from options import Options
 from pipeline import Pipelines
 from pipeline_check import PipelineCheck
 from projects import Projects
+from projects_check import ProjectsCheck
 from reruns import Reruns
 from reruns_check import RerunsCheck
 
@@ -43,13 +44,15 @@ class Load(NamedTuple):
 
 
 RERUNS = Load(Reruns, RerunsCheck, reruns_forge.forgeries, calm=3, retention=20)
+# A restore must come within the retention of its publish, whatever fails in between.
+PROJECTS = Load(Projects, ProjectsCheck, projects_check.forgeries, calm=8, retention=60)
 LOADS = {
     "reruns": RERUNS,
     "pages": RERUNS,
     "wide": RERUNS,
     "pipelines": Load(Pipelines, PipelineCheck, pipeline_forge.forgeries, calm=5, retention=15),
-    # A restore must come within the retention of its publish, whatever fails in between.
-    "projects": Load(Projects, projects_check.ProjectsCheck, projects_check.forgeries, 5, 60),
+    "projects": PROJECTS,
+    "stages": PROJECTS,
 }
 
 

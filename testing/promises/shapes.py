@@ -5,6 +5,8 @@ from dataclasses import dataclass
 
 HOT = ["hot0", "hot1", "hot2"]
 PAGE = 256
+# Of a source that is stored plainly.
+ROW_BYTES = 32
 # In place of a function's `skip`, for a source's own rows.
 UNFILTERED = -1
 
