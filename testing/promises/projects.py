@@ -35,6 +35,7 @@ class Projects(Pipelines):
         self.spaces.append(Space("p2"))
         if options.load == "stages":  # The kills within switches leave little time for long faults.
             self.kinds = [it for it in self.kinds if it in ("link", "double", "catalog", "pause")]
+            self.kinds += ["double"] * 2 * ("double" in self.kinds)
         self.projects: dict[str, Project] = {}
         self.switching = {space.name: threading.Event() for space in self.spaces}
         self.turns: dict[str, list[Turn]] = {}
@@ -137,6 +138,7 @@ class Projects(Pipelines):
             self.sure_snapshot(space, names, due="staged", project=project)
             if is_whole:
                 self.feed(rng, space)
+            self.stop.wait(rng.choice([0, 0, 5]))  # Late copies of the apply's requests arrive.
             is_sound = self.switch(rng, space, "publish", stage, project=project)
             self.projects[space.name] = project
         if is_sound and rng.random() < 0.75:

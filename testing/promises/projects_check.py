@@ -127,7 +127,7 @@ class ProjectsCheck(Check):
                 if read["phase"] in ("final", "restarted") or self.misses_a_retained_file(read):
                     self.fault("P4 L10", f"{at}{self.aside(read)}: {read['err']}")
                 elif "there is no table" in read["err"]:
-                    self.fault("P10", f"{at}: {read['err']}")
+                    self.fault("P3 P9" if "due" in read else "P10", f"{at}: {read['err']}")
                 continue
             self.counts["snapshots"] += 1
             self.counts["snapshots during a switch"] += is_switching

@@ -1,0 +1,110 @@
+# The independent check
+
+## The problem
+
+The simulator, the oracle and the black box were written beside the code that they judge, and 0.8.0 changed both. None of them had applies or stages. So a
+reader who wrote none of the product listed what is promised, recorded what clients send and get back while nodes fail, and held that record against the list.
+
+```sh
+.tools/python/bin/python testing/promises/run.py target/release/rebundle --seed 7
+.tools/python/bin/python testing/promises/run.py target/release/rebundle --seed 8 --minio .tools/minio/bin/minio
+```
+
+Each runs six loads in turn, on about three cores. It is not in CI, since that takes over half an hour. `--loads` picks some, `--check RECORD` judges a kept record again,
+and `--help` has the rest. Take new seeds for each release. On MinIO, an odd seed has one node lose its disk, and an even one restarts all four in turn.
+
+## Method
+
+Two catalogs, two schedulers, three workers and the store are real processes, with a proxy on every link. Clients use only the commands, the HTTP API and pyiceberg. Each call is
+noted with the times at which it began and ended. Every row names the runs and the import behind it, and the checkers compute its sums in Python.
+
+| Load | Its users |
+|---|---|
+| `reruns` | Rerun, update, undo, cancel, publish and read tables of 8 bundles. One bundle is hot, and one table has 40 MB in each. Runs are queued and refused |
+| `pages` | The same over 540 bundles, of which nine in ten come out empty. Ranges end beside the edges of pages, and short ones crowd them with shapes. One user stacks undos |
+| `wide` | Submit 24 to 48 runs at once, over files that workers cache, while the source is replaced |
+| `pipelines` | Keep joins, totals and windows fresh through appends and reorgs, with refreshes beside reruns, rollbacks, checks, diffs and repairs |
+| `projects` | Apply edits, faulty projects, reverts and stages. Take appends and reorgs beside a slow rerun |
+| `stages` | Stage, publish and restore, while the active scheduler, the catalog or both are killed within 1.5 s of the command. A reader polls six tables in one query |
+
+| Faults | Are |
+|---|---|
+| Processes | A node, a slot or everything at once is killed. A node or a slot is paused. Takeovers wait for commits to be on their way |
+| Links | Cut, reset or slow. Replies are lost, and requests come late or twice, up to 12 s apart. The catalog's own `faults` |
+| Disks | Scratch is full, emptied or old. The store is full, or one MinIO node's disk is empty or old. A partial is cut or deleted |
+| Caches | A running worker's files have bits flipped, are cut, zeroed, wiped, put back as they were, or swapped with other bundles' and versions' |
+
+Afterwards every run must end. All nodes are then restarted, the retention passes, and the store must hold the current files and no others.
+
+A load that has not reached its purpose exits 2: `wide` needs runs that were charged under a seventeenth of their source, and `stages` needs reads during a switch.
+A record that passes is then forged in up to 27 ways, and the checker must catch each under the right promise.
+
+## What is promised
+
+Findings carry these labels. P1 to P10 are the manual's ten promises, of which the first five are the project's original ones.
+
+| Label | Promise | Checked in |
+|---|---|---|
+| P1 | A committed bundle has exactly one run's rows | All |
+| P2 | No run ends with an unknown commit, and the catalog agrees with it on each job | `reruns`, `pages`, `wide`; the first half in `pipelines` |
+| P3 | The newer run or apply wins, and a late request undoes nothing | All |
+| P4 | Nothing committed is lost or redone | All |
+| P5 | A run or apply is accepted whole, or changes nothing | All but `stages` |
+| P6 | One query's rows, and a table without blocks is never a mix | `pipelines`, `projects`, `stages` |
+| P7 | A refresh leaves fresh rows. Beside a rerun it gives the new blocks, and the rerun exits only once they have its function | `pipelines`, `projects` |
+| P8 | No bundle passes a check that it breaks, and a diff counts exactly | `pipelines` |
+| P9 | After an apply, each table is what its file gives. A stage leaves production alone | `projects`, `stages` |
+| P10 | A switch is of all tables or none, and a restore gives the old rows | `projects`, `stages` |
+| A11, A12, I7 | A failing node, disk or store costs only time: sound work is not refused, does not fail, and ends. Nothing panics | All |
+| B1, B2, B4 | A job keeps its ID and its outcome | `reruns`, `pages`, `wide`, as are the next six |
+| B5, B7, B8 | Runs are ordered as they were sent, keep their sources' versions, and touch no other bundles | |
+| B9 to B15, J16 | The guard on shrinking; what `done`, `failed`, `cancel`, `resume` and `close` mean; updates that cross | |
+| C1, C2, C6 to C8 | Reads never go back, and see whole bundles, also by a run's tag or the table's location | |
+| D1 to D13, F1 to F3 | Undos stack in any order. A publish, drop, import or restore acts once or not at all. `table` names the writers | |
+| E1, G1 | Only equal rows count as unchanged. Splits, shared scans and caches change no row | |
+| J1 to J3, J11, J12 | Exit codes and counts say what happened | |
+| L10 to L12 | Collection takes all that is unused, and nothing else. `verify` finds a lost file | All; the last in `pipelines` |
+
+**Not checked.** Shares of slots, priorities, pacing, memory bounds and cache hits. An Iceberg reader's tag of a stage, `decode`, dbt and rights. `--using`, `now()`, schema changes, backups,
+upgrades and clocks. Unions of chains were tried only without faults. The rig's caches never reach their bound, except by a full disk. The refusals that `pipelines` excuses are matched by their words.
+
+## Results
+
+RESULTS
+
+## Rules on replacing rows and on a table's ends, by hand
+
+Each case made a table, tried a fix that should lose none of its rows, and compared the rows. Most ran by `run`, `publish` and a stage.
+
+| Tried | Cases | Result |
+|---|--:|---|
+| A move to an export that lacks a row, a copy, a value, a bundle, or its first or last blocks: for rows, totals, windows, `now()` and Python, in 16 ways | 193 | Rows were lost in one way. A union of both exports, and then the flawed one alone, is free if names vouch for both, since neither is new |
+| Pruning, and then fixes, reorgs, restores and rollbacks to a function that reads the import whole | 23 | Nothing lost. A changed model over a pruned import cannot be published from a stage |
+| Filters and joins by a later maximum, rank or average, while a source lags | 68 | `run` and `refresh` lost nothing. **`publish` and `publish --stage` lost rows in 30 of their 34** |
+| Joins, copies and restores that end sooner or begin later, also in one arm of a union | 140 | **In a union, both publishes lost rows in three scenes that `run` refuses.** A total without blocks took a source that begins later, or a declared successor that ends sooner, where a table with blocks has a gap |
+| Unions of two chains through appends and reorgs, against `query` | 26 | UNIONS |
+
+The two losses are of one kind. A new table has no rows to keep, so its run passes every guard, and the publish repeats only some of them.
+
+## The simulator's judge
+
+0.8.0 had it accept four new things. This is from reading it, and no mistake was switched on to show a gap.
+
+| It accepts | As strict as the promise? |
+|---|---|
+| A worker's lookup in place of the catalog's | For P1, yes: each swap's files are still read from the bucket. But a worker's word never expires, so nothing checks that the catalog looks again for a commit that is sent again |
+| More active runs, as riders | It checks only the sum of both limits, and not that the extra runs share a scan. No row depends on that |
+| A rerun's bundle that is ceded to a refresh | **No.** It believes the planner's own list of reruns. Nothing demands that the bundle gets the rerun's function in the end: a fresh table is judged by its inputs only, and refreshed tables are left out of the last audit. A catch-up may also give the function of a rerun that has stopped |
+| A table that a refresh has served three times | **No.** It believes the scheduler's list, counts no rounds, and then checks nothing. P7 still demands input that is no older than the refresh |
+
+It also excuses "the input lacks blocks" after any later version of the source, where its comment says an append. It compares every partition that a written page has, but
+does not miss one that the page has dropped. And one test expects a broken promise in seed 105, which is a known issue.
+
+`projects` checks the ceded bundles on real processes, and `pipelines` the age of a refresh's input.
+
+## Wrong guesses
+
+- The HTTP API was expected to list each slot's jobs at `nodes`, as the command does. Runs that share a scan are each charged their part of its bytes, which shows the width more simply.
+- Two faults were first reported by the checkers and were theirs. One took a job's early `open` for its last state, once long runs were sampled. The other did not know that a refresh
+  which has handed over is cancelled with its heir.
+- With every kind of fault and turn, two minutes held one or two switches. So `stages` is a load of its own, with only short faults.
