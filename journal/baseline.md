@@ -7,7 +7,7 @@ in [parquet-path.md](parquet-path.md) and [slot-speed.md](slot-speed.md).
 
 These are medians of three runs on 8 cores, in turn with 4c55218, on 35.2 million logs.
 The machine was loaded, and [speed.md](speed.md#replaced-figures) has the reason to doubt them.
-[docs/performance.md](../docs/performance.md) has the method and the current ratios.
+[docs/reference/performance.md](../docs/reference/performance.md) has the method and the current ratios.
 
 | Work | Wall s | CPU s | Output MB | Read MB | Times as fast as Polars | 4c55218 is this many times as fast |
 |---|---|---|---|---|---|---|

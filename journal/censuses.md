@@ -20,7 +20,7 @@ reruns, with joins, unions, totals and updates:
 | Nor may the target's, where an import is new or unsure | 20 | 0 |
 
 The 20 are edited functions whose loss in an already unsure block hides behind a total or other new rows. Exports that were short when first
-read are not counted. Both are [assumptions](../docs/promises.md#assumptions).
+read are not counted. Both are [assumptions](../docs/concepts/promises.md#assumptions).
 
 ## Dropping a source
 

@@ -37,7 +37,7 @@ Playing those scenes in format 1 found a loss. If a run is unfinished at the upg
 ## As strict, or rightly gone
 
 - Time bounds became counts of polls and hedges, gates, or exact times on a virtual clock.
-- Expected failures became ordinary tests, or assumptions in `docs/promises.md`.
+- Expected failures became ordinary tests, or assumptions in `docs/concepts/promises.md`.
 - The lists of changed SQL, the order of repairs and going back to an old release went with their code.
 - Imports got a worker. No other change was made to the bug scripts.
 - The simulator keeps its seeds and limits. A fifth of them now take long reads, so their schedules differ.

@@ -1,7 +1,7 @@
 # Checks and diffs
 
 Runs that doubled every row, or nulled a column, all committed. A fix could be previewed only through a staging table and an `EXCEPT`.
-[Checks](../docs/checks.md) may cost a tenth of a decoder's time. Only the chosen options were built.
+[Checks](../docs/concepts/runs.md#checks) may cost a tenth of a decoder's time. Only the chosen options were built.
 
 ## Where a key is checked
 

@@ -37,4 +37,4 @@ A kind is no part of what a file holds, so a new one marks no bundle as changed.
 - An import reads its columns of decimal text whole.
 - Text that Python wrote, and imported text inside lists or structs, has no kind. Nor has an older target's, once an undo or an older
   run has put rows into it. There, a number of exactly 64 digits needs `'+' || x`.
-- One guess stays, as a [stated assumption](../docs/promises.md#assumptions): a column that is named as a chain's hash holds no numbers.
+- One guess stays, as a [stated assumption](../docs/concepts/promises.md#assumptions): a column that is named as a chain's hash holds no numbers.

@@ -47,7 +47,7 @@ Sound work that needs `import --blocks` where nothing vouches:
 - An update that overwrites a column from another dataset, and a rerun after one that computed with it.
 - A rerun of a table that an earlier release had updated from another import.
 
-One thing stays an [assumption](../docs/promises.md#assumptions). An edit, or Python, may take a column from another of the imports that
+One thing stays an [assumption](../docs/concepts/promises.md#assumptions). An edit, or Python, may take a column from another of the imports that
 the bundle has read. And arithmetic is taken at its word, so `total + (new - total)` counts as an addition. That is a known issue:
 the flow of `value - value * fee` is the same, and a rule against both would refuse plain updates.
 

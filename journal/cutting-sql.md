@@ -28,7 +28,7 @@ It costs five stages, and most when keys are rare, as nearly every row is then a
 
 ## Speed
 
-The aim was to beat DuckDB, and [it was missed](../docs/performance.md#lookups-groups-and-windows-across-bundles). On ten million rows, runs at first took 1.2 to 2.7 times its wall time, and 0.9 to 1.6 times its CPU
+The aim was to beat DuckDB, and [it was missed](figures-of-0.6.0.md#lookups-groups-and-windows-across-bundles). On ten million rows, runs at first took 1.2 to 2.7 times its wall time, and 0.9 to 1.6 times its CPU
 time. Ten times the rows took at most 9.6 times the CPU time.
 
 Only a first stage used the operators that work in memory. Now a task cuts its partials into ranges of places of 65,536 rows, keeps their columns dense,

@@ -8,7 +8,7 @@ This entry has the reader and the SQL. [The writer](dense-writer.md), [the slot'
 
 [Every scan is now a route](routes.md).
 
-**The aim of 6 times Polars is not met.** [The current figures](../docs/performance.md) are about half way there.
+**The aim of 6 times Polars is not met.** [The current figures](../docs/reference/performance.md) are about half way there.
 
 ## The design
 

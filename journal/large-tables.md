@@ -79,7 +79,7 @@ It reads no records. What grows with a run is work in memory.
 
 ## Against 0.5.0
 
-Twelve reruns of 14,000 bundles, for their first 60 s, by [this method](../docs/scale.md#twelve-reruns-at-once). One driver ran release
+Twelve reruns of 14,000 bundles, for their first 60 s, by [this method](figures-of-0.6.0.md#twelve-reruns-at-once). One driver ran release
 builds of 3973e37 (0.5.0) and 8239ffcd in turn, with a new seed and no warm-up. These are all the runs, in order. No row was wrong in any.
 
 | Build | Bundles a second | Slowest submit, s | Slowest first commit, s | Other user: median, worst s | Catalog: CPU s, peak MiB | Scheduler: CPU s, peak MiB |

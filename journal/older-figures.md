@@ -1,7 +1,7 @@
 # Older figures
 
 These stood in the manual, and describe the commits that they name. The data path, the store client, the
-scheduler's tail and takeover have changed since most were taken. `docs/performance.md` has the commands that take them again.
+scheduler's tail and takeover have changed since most were taken. `docs/reference/performance.md` has the commands that take them again.
 
 ## While 0.6.0 was built
 
@@ -52,7 +52,7 @@ binary, and 9.5 to 11.8 s on hex. The journal has [those sets against 0.5.0](#th
 
 ## A group by a hash, in 0.3.0
 
-[`by_hash`](../bench/kinds/by_hash.sql) groups by a hash alone, so its first submit [has every hash read](../docs/sql-reference.md#across-blocks). These are its
+[`by_hash`](../bench/kinds/by_hash.sql) groups by a hash alone, so its first submit [has every hash read](../docs/reference/sql.md#across-blocks). These are its
 seconds from submit to done on 9.8 million logs, from [0.3.0's runs](#releases-030-and-050):
 
 | Engine | Near store | With 30 ms |
@@ -139,7 +139,7 @@ nobody tuned on, rebundle is level with Polars or slower, and a Python function 
 | C, in Python | 0.5.0 | 0.2.0 | 0.26 | 0.23 to 0.28 | 0.26 | |
 | C with the defaults | 0.3.0 | 0.2.0 | 0.26 | 0.23 to 0.28 | 0.26 | |
 
-Each bundle of a Python run [starts a new process](../docs/python.md#memory), and these bundles are small. The output is at most
+Each bundle of a Python run [starts a new process](../docs/reference/python.md#memory), and these bundles are small. The output is at most
 3% larger than Polars'. In 0.5.0, one small bundle takes 68 ms from submit to done at the median, but one run of three took 576 ms.
 
 A and B alone, each decoder alone, a distant store and reruns have only [0.2.0's figures](#release-020).
@@ -423,13 +423,13 @@ time, depending on the machine.
 | `totals_by_address` | 0.48, 0.57, 0.64 | 0.57 | 0.27 | 0.20 to 0.35 | **2.1** |
 
 Three runs of a release build of 7d617cc and six of the peer, each after a warm-up, on an AMD EPYC
-(family 25) virtual machine that ran nothing else. A join that [has to sort](../docs/sql-reference.md#memory) is slower.
+(family 25) virtual machine that ran nothing else. A join that [has to sort](../docs/reference/sql.md#memory) is slower.
 [The journal](operator-speed.md#joins-and-aggregates-in-parts-7d617cc) has the design.
 
 ## The control plane at scale
 
 What one scheduler and one catalog can carry, measured on one machine with **simulated workers**.
-[Scale](../docs/scale.md) has real workers on many machines.
+[Scale](figures-of-0.6.0.md#on-real-machines) has real workers on many machines.
 
 ### Method
 

@@ -25,7 +25,7 @@ It knows the true chain and none of the product's records. It never predicts a r
 
 A row is **lost** if the bundle had it and lacks it now, and whole exports would have kept it or its source is no longer read.
 Rows are traced through joins and totals. A loss is excused if the user vouched for the short export, and that source has not gained rows there since.
-It is also excused under the [assumptions](../docs/promises.md#assumptions), if the export was short
+It is also excused under the [assumptions](../docs/concepts/promises.md#assumptions), if the export was short
 when the bundle first read it and nothing shows that: no earlier export had more rows, and the table's
 count did not fall in a plain hole or with a new source. That happened 406 times in 48,000 seeds.
 

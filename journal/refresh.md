@@ -1,7 +1,7 @@
 # Refresh
 
 Every table that is made from another needed its own `run --blocks` each day, in the right order, and again after each fix.
-[`refresh`](../docs/refresh.md) does that. The hard part is that it runs unattended, beside people: a nightly job must never put
+[`refresh`](../docs/concepts/refresh.md) does that. The hard part is that it runs unattended, beside people: a nightly job must never put
 yesterday's function back over a fix, nor keep a rollback from undoing a bad one.
 
 ## Where a refresh's rows stand

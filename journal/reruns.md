@@ -3,7 +3,7 @@
 Twelve reruns settled 1,332 to 1,616 bundles a second, against an aim of 2,600, and [nothing had been profiled](large-tables.md#against-050).
 
 The figures here are single runs of 30 s, with 64 slots, the store 25 ms away and the standard faults. **The machine's 32 cores had a load of
-25 to 90 from other work**, so counts and CPU times say something, and rates little. [Scale](../docs/scale.md#twelve-reruns-at-once) has the timed runs.
+25 to 90 from other work**, so counts and CPU times say something, and rates little. [Scale](figures-of-0.6.0.md#twelve-reruns-at-once) has the timed runs.
 
 ## Roofline
 

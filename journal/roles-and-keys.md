@@ -2,7 +2,7 @@
 
 **Problem.** Reading the client against AWS's documents showed that STS gives 400 for errors that pass, which halted a
 node. Each client in each slot also fetched its own keys, so a fleet that started would cause such errors. Nothing here
-has run on AWS; [the docs](../docs/amazon-s3.md) say what has run on mocks.
+has run on AWS; [the docs](../docs/guides/amazon-s3.md) say what has run on mocks.
 
 ## How slots get keys
 

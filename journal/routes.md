@@ -52,7 +52,7 @@ and 1.8, other tests 2.0 and 1.9, folding 2.1 and 2.4, and all 3.3 and 2.9.
 varied from 3.9 to 4.1, between builds that also differed elsewhere.
 
 Against the Polars pool on that machine, 16 binary bundles ran at 1.5 (varied) and 2.1 (realistic) times its speed, and 2.3 and 2.6 by CPU time. **The aims of 3.5, and of 4.5 on hex, were
-not reached there**; [the current figures](../docs/performance.md) are from a quiet one. Alone, in one run each, eleven of the varied twelve took less CPU than
+not reached there**; [the current figures](../docs/reference/performance.md) are from a quiet one. Alone, in one run each, eleven of the varied twelve took less CPU than
 the pool, and nine took more wall time. `undecoded_logs` took more of both.
 
 ## What is left

@@ -1,6 +1,6 @@
 # What real machines found
 
-The figures and hardware are in [docs/scale.md](../docs/scale.md). These things went wrong that no
+The figures and hardware are in [docs/scale.md](figures-of-0.6.0.md#on-real-machines). These things went wrong that no
 run on one machine had shown. One scheduler and one catalog were enough: the catalog's loop was busy
 for 41 s in the 299 s of the dozen, so nothing was sharded.
 
@@ -152,8 +152,8 @@ Each scheduler and catalog had 4 cores and a standby, and the state was in `rebu
 sets of two machines, no parity and `--no-compat`. A store with redundancy would need more machines. The ceiling is what curl moves in 10 s,
 in objects of 16 MiB without checksums, with two PUTs for each GET and 32 streams on each worker.
 
-The [dozen decoders](../docs/performance.md#method) read a Corvid chain, in which one bundle in a hundred has 40 times the ordinary mean. The
-[mixed models](../docs/performance.md#sets-of-functions), which have been tuned on, read four tables. Before each timing, functions with a bug
+The [dozen decoders](../bench/README.md#method) read a Corvid chain, in which one bundle in a hundred has 40 times the ordinary mean. The
+[mixed models](../bench/README.md#sets-of-functions), which have been tuned on, read four tables. Before each timing, functions with a bug
 leave a fiftieth of the rows in each table. The standard faults are on: 2% each of the catalog's replies dropped, delayed and duplicated,
 and 350 requests a minute. [A later section](#reruns-on-real-machines) names the release builds, which all precede 0.6.0.
 
@@ -497,7 +497,7 @@ The third was dropped as a question, since [its change did not help](reruns.md#a
 
 ## What f5b7d2e7 did on 800 slots
 
-[The figures](../docs/scale.md) cost 896 core-hours.
+[The figures](figures-of-0.6.0.md#on-real-machines) cost 896 core-hours.
 
 1. **The mixed models keep three quarters of the slots busy.** Commits ran at about 700 a second for the first 69 s, and at 2,300 after that. So the backlog
    still reaches 35,000. Probably the catalog's lookups wait at the saturated store; none was traced. Mixing light bundles in cannot help while that is so.

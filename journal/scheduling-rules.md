@@ -1,13 +1,13 @@
 # The scheduler's rules, with their constants
 
-The policy of 0.2.0 in full. `docs/scheduling.md` has what a user needs of it. [Scheduling](scheduling.md),
+The policy of 0.2.0 in full. `docs/concepts/scheduling.md` has what a user needs of it. [Scheduling](scheduling.md),
 [splitting](splitting.md), [sharing scans](sharing-scans.md) and [pacing](pacing.md) say why.
 
 ## Admission
 
 A submitted run is running, queued with a position, or refused with exit code 3 and nothing left
 behind. Queued runs survive restarts. The limits are `scheduler.max_active`, `max_queued` and
-`max_runs_per_user` in [the settings](../docs/settings.md).
+`max_runs_per_user` in [the settings](../docs/reference/settings.md).
 
 The queue takes users in turn, and one user's runs by priority and then by age. So a position can
 grow when another user submits.

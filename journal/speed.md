@@ -1,6 +1,6 @@
 # Speed of the whole path
 
-The current figures are in [docs/performance.md](../docs/performance.md). The levers that won are
+The current figures are in [docs/reference/performance.md](../docs/reference/performance.md). The levers that won are
 in [parquet-path.md](parquet-path.md), [slot-speed.md](slot-speed.md),
 [abi-functions.md](abi-functions.md) and [sharing-scans.md](sharing-scans.md). This entry is about
 the first measurements of all of them together, in release builds, and about five more levers.

@@ -43,7 +43,7 @@ The figures are from 40 losing and 19 sound histories that an independent test w
 | Roles decide (1d8bb01c) | 2 | 15 |
 | **Roles choose, and values decide** (39c73b24) | 1 | 9 |
 
-The loss that stays drops an arm of a union beside vouched input, which is an [assumption](../docs/promises.md#assumptions).
+The loss that stays drops an arm of a union beside vouched input, which is an [assumption](../docs/concepts/promises.md#assumptions).
 One losing history can no longer be played, since its first update is refused.
 
 | Not chosen | Why not |

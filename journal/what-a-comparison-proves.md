@@ -40,6 +40,6 @@ A filter by a lookup that shrinks and grows again around a move is not counted. 
 It no longer excuses retracted blocks. It demands no success after two edits and a new import. And it no longer blames an export where the
 new rows have just the one input that the old had, unchanged (seed 102008179): a filter there had been charged with an older version's lag.
 
-Twelve other seeds still break a promise, and none of those loses a row. Eleven are refusals, which `docs/known-issues.md` lists by kind:
+Twelve other seeds still break a promise, and none of those loses a row. Eleven are refusals, which `docs/reference/known-issues.md` lists by kind:
 ranges that no longer vouch (101003023, 101003968, 102002684, 102007550, 102007649), a second overlap (101001753, 102000063, 102006849), a repeated hint (102006376), a repair (102006551),
 and a stale table's publish, where the judge looks wrong (102003999). In 102001568 a run leaves a retracted bundle as it was. These were read, and not traced in the code.

@@ -1,4 +1,4 @@
-# Needs a metrics adapter that serves `rebundle_wanted_slots`: see docs/kubernetes.md.
+# Needs a metrics adapter that serves `rebundle_wanted_slots`: see docs/guides/kubernetes.md.
 apiVersion: autoscaling/v2
 kind: HorizontalPodAutoscaler
 metadata: { name: worker }

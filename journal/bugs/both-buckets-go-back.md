@@ -9,6 +9,6 @@
   or its disk went back too, as when a whole `up` folder is restored. If no node has them, every byte that the cluster can
   read equals that of one which was stopped at the earlier moment. That one must start, so no check can refuse this one.
 - **Test:** `revocation::both_buckets_going_back_together_halts_and_revives_no_token`. The rest is a
-  [stated assumption](../../docs/promises.md#assumptions).
+  [stated assumption](../../docs/concepts/promises.md#assumptions).
 - **Cost:** A small synced write each second in which the state changes. Restoring both buckets on purpose needs
   `accept_older_state`.

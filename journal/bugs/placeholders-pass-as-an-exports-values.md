@@ -9,7 +9,7 @@ rows to an export with `''` there. So did one that began to filter on a further 
 
 **Cause:** Only a null counted as missing, and a column that the old export lacked was not looked at.
 
-**Fix:** The [comparison](../../docs/import-checks.md#comparing-two-exports) knows the usual placeholders, and counts them in the input, where no
+**Fix:** The [comparison](../../docs/concepts/imports.md#replacing-rows) knows the usual placeholders, and counts them in the input, where no
 arithmetic hides them. Only an export that gains none may correct values. If a further column has a hole, the table must keep its rows and totals.
 
 **Test:** The first three in `imports/incomplete/likeness.rs`. A second review found the cases of `placeholders_count_in_a_fuller_export_and_in_a_further_column`

@@ -7,7 +7,7 @@
 **Cause:** pyiceberg 0.12 builds such a list anew from its offsets, without its nulls. The files are right, and Polars and
 `export` give null.
 
-**Fix:** None in rebundle. The [table of readers](../../docs/tables.md) has this limit.
+**Fix:** None in rebundle. The [table of readers](../../docs/concepts/tables.md) has this limit.
 
 **Test:** None, as the fault is in another program.
 

@@ -8,6 +8,6 @@
 
 **Fix:** It runs only if the list has some.
 
-**Test:** None: it is a line of shell in `docs/concepts.md`.
+**Test:** None: it is a line of shell in `docs/concepts/runs.md`.
 
 **Cost:** None.

@@ -274,5 +274,5 @@ for name in ['dex.b', 'dex.c']:
     table = catalog.load_table(name)
     tagged = table.scan(snapshot_id=table.snapshot_by_name('pr').snapshot_id).to_arrow()
     assert (len(tagged), min(tagged['n'].to_pylist()), len(table.scan().to_arrow())) == (30, 5, 40)";
-    crate::readme::run_python(&cluster, script);
+    crate::manual::run_python(&cluster, script);
 }
