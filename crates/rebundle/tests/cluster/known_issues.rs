@@ -1,4 +1,4 @@
-//! The README's known issues. Each test asserts the right outcome, and is expected to fail on that
-//! assertion. So it fails the suite once its bug is fixed, or if it breaks in another way.
+//! Known issues. Each test asserts today's exact outcome, so it fails once its bug is fixed, or if
+//! it breaks in another way.
 
 mod requests;
