@@ -1,6 +1,6 @@
 # What real machines found
 
-The figures and hardware are in [docs/scale.md](figures-of-0.6.0.md#on-real-machines). These things went wrong that no
+The results and hardware are with [the figures of 0.6.0](figures-of-0.6.0.md#on-real-machines). These things went wrong that no
 run on one machine had shown. One scheduler and one catalog were enough: the catalog's loop was busy
 for 41 s in the 299 s of the dozen, so nothing was sharded.
 
