@@ -111,7 +111,7 @@ fn a_reorg_is_taken_as_printed() {
 fn a_table_moves_to_another_export_as_printed() {
     let mut reader = Reader::of(&["another-export"]);
     reader.follow_until("If the new export has other rows");
-    reader.assert_transfers_are_those_of("logs_v2");
+    reader.assert_transfers_are_those_of("logs");
     let before = reader.rows("transfers");
     reader.follow_the_rest();
     reader.assert_transfers_are_those_of("logs_v3");
