@@ -26,6 +26,41 @@ requests, a logged cause, or an exact time on a virtual clock. Functions wait at
 - Beside a load of 150 to 270, the black box passed its 480 s, and an import of 42,000 files its 180 s. Their limits stay. All
   other tests run under `nice`, and the import lost a quadratic loop that took a quarter of the command's time.
 
+## The disk was the limit
+
+With 1,380 cluster tests, the tests took 1,651 s, and the black box passed its 480 s. A sample of 39 showed where that went.
+
+| For each cluster test | |
+|---|--:|
+| CPU, of all its processes | 3 s |
+| Flushes of the disk, nearly all the stand-in's two for each write | 1,400 to 2,900 |
+| Discards, since a file that was synced has blocks to free | About as many |
+| Time for which the disk was busy, at its quickest | 0.2 to 0.5 s |
+
+So the suite needed about 130 s of 32 cores, and 700 s of the one disk. A sync took 0.4 ms on the quiet disk and 4 to 7 ms beside builds.
+Half of a short test's writes are the probes with which nodes try their store. The black box is a chain of 4,000 calls, each of which waited
+in that queue, where `nice` gives no lead.
+
+No test can see a sync, since a killed process leaves its pages with the kernel. So a test build of the stand-in skips them when nextest asks.
+The test that [traces the syncs](store-stand-in.md#testing-the-syncs-86a43f5) keeps them. One run each, at a load of 65 to 95:
+
+| | With syncs | Without |
+|---|--:|--:|
+| 28 short tests, 16 at once: their seconds, added up | 136 | 94 |
+| The black box, in seconds | 349 | 236 |
+| Its calm opening | 195 | 105 |
+
+Its audit now reads runs, jobs and tables side by side, in 16 s where it took about 35. Its report gives the seconds of each phase.
+
+| Not chosen | Why |
+|---|---|
+| Every test's folder on a RAM disk | There a worker keeps no cache, and a spill counts as memory. Tests would check other defaults than users get |
+| Sixteen of the 32 places for the black box | It was tried. It idled half of the machine, and the other tests' syncs were still in its way |
+| Fewer probes | They are what finds a store that cannot fence |
+
+**Wrong guesses.** The workers' cache syncs nothing and keeps no file under 512 KiB, so few tests touch it. The window on transfers did not keep
+the black box from its splits. The release before was not measured again, so how much of the slowdown was a slower disk is not known.
+
 ## Not tried
 
 - Dependencies at a lower `opt-level`. They are about half of a cold build, but the tests run real clusters on them.

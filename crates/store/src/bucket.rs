@@ -17,6 +17,7 @@ use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::object::{Attributes, Description, Draft};
+use crate::sync::{sync, sync_dir};
 
 /// Every version of a key is in one folder, so one sync orders their renames and removals.
 const FOLDERS: u64 = 16;
@@ -37,10 +38,6 @@ pub struct Bucket {
     index: RwLock<Index>,
     next_serial: AtomicU64,
     key_locks: Vec<Mutex<()>>,
-}
-
-pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
 }
 
 impl Bucket {
@@ -111,7 +108,7 @@ impl Bucket {
         let Draft { file, size, etag } = draft;
         let description = Description { key, size, etag, modified: SystemTime::now(), attributes };
         description.append_to(file.as_file())?;
-        file.as_file().sync_all()?;
+        sync(file.as_file())?;
 
         let _turn = self.lock(&description.key);
         let current = self.head(&description.key);
@@ -143,7 +140,7 @@ impl Bucket {
     }
 
     fn sync_folder(&self, key: &str) {
-        if let Err(error) = self.folders[folder_of(key)].sync_all() {
+        if let Err(error) = sync(&self.folders[folder_of(key)]) {
             // The disk may or may not hold the change, so the index can't be trusted any more.
             tracing::error!(%error, "cannot sync the store's folder");
             std::process::exit(1);

@@ -13,10 +13,12 @@ mod multipart;
 mod object;
 mod s3;
 mod server;
+mod sync;
 
 pub use config::Config;
 pub use emulation::Emulation;
 pub use server::{Args, Server, run};
+pub use sync::SKIP_SYNCS;
 
 /// Runs file operations off the network threads. Once started they finish, even if the client has
 /// gone away, so no request stops half done.

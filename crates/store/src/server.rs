@@ -27,9 +27,10 @@ use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
 use uuid::Uuid;
 
-use crate::bucket::{Bucket, sync_dir};
+use crate::bucket::Bucket;
 use crate::emulation::Emulator;
 use crate::s3::Backend;
+use crate::sync::sync_dir;
 use crate::{Config, blocking};
 
 #[derive(Debug, clap::Args)]

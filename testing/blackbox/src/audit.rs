@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::error::Error;
-use std::thread::sleep;
+use std::sync::mpsc;
+use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;
@@ -26,14 +27,24 @@ pub fn settle(recorder: &Recorder<'_>) -> Option<Time> {
     all_closed(&patiently(|| recorder.send(Request::Runs), all_closed)).then(|| recorder.now())
 }
 
+/// Nothing changes any more, so runs, jobs and tables are read side by side.
 pub fn read_everything(recorder: &Recorder<'_>, oracle: Option<&Oracle>) {
     recorder.send(Request::Gc);
     let runs = recorder.send(Request::Runs);
-    for run in runs.statuses() {
-        let call = recorder.send(Request::Status(run.run.clone()));
-        let bundles = call.statuses().iter().flat_map(|status| status.bundles.iter().flatten());
-        bundles.for_each(|bundle| ask_about(recorder, &bundle.job));
-    }
+    let (to_ask, jobs) = mpsc::channel();
+    thread::scope(|scope| {
+        scope.spawn(|| read_tables(recorder, oracle, &runs));
+        scope.spawn(|| jobs.into_iter().for_each(|job| ask_about(recorder, &job)));
+        for run in runs.statuses() {
+            let call = recorder.send(Request::Status(run.run.clone()));
+            let bundles = call.statuses().iter().flat_map(|it| it.bundles.iter().flatten());
+            bundles.for_each(|bundle| to_ask.send(bundle.job.clone()).expect("it is still asking"));
+        }
+        drop(to_ask);
+    });
+}
+
+fn read_tables(recorder: &Recorder<'_>, oracle: Option<&Oracle>, runs: &Call) {
     SHARED.into_iter().for_each(|table| recorder.read_by_hint(table));
     let targets: BTreeSet<_> = runs.statuses().iter().map(|run| run.table.name()).collect();
     let kept = targets

@@ -173,26 +173,35 @@ fn exercise(
     let faults = Faults::new(&recorder);
     let mut coverage = Coverage::default();
     let mut incidents = Vec::new();
+    let mut phases = Vec::new();
+    let mut passed = |phase: &str| phases.push((phase.to_owned(), recorder.now()));
+    passed("imports");
 
     clients.run_past_a_stalled_worker(rng);
+    passed("a stalled worker");
     clients.import_steady();
     let to_mend = clients.fill_for_mending(rng);
     clients.recycle(rng);
+    passed("first tables");
     for round in 1..=options.rounds {
         clients.examine(rng, true);
         if round % ROUNDS_PER_EDITION == 0 {
             clients.import_everything();
         }
     }
+    passed("questions");
     clients.give_up(rng);
     clients.mend(rng, &to_mend);
     clients.spoil_a_job(rng);
     clients.recycle(rng);
     coverage.sample(cluster);
+    passed("repairs");
     clients.go_back_to_a_backup(rng);
+    passed("a restore");
     clients.widen(rng);
     clients.think_twice(rng);
     coverage.sample(cluster);
+    passed("second thoughts");
     thread::scope(|scope| {
         let (clients, users, faults) = (&clients, &users, &faults);
         let mut fork = || ChaCha8Rng::from_rng(rng);
@@ -214,22 +223,28 @@ fn exercise(
             thread::sleep(Duration::from_millis(500));
             coverage.sample(cluster);
         }
+        passed("faults");
         recorder.wind_down(&threads);
     });
+    passed("winding down");
 
     incidents.extend(recorder.hang());
     let settled_at = audit::settle(&recorder);
+    passed("settling");
     audit::read_everything(&recorder, oracle.as_ref());
+    passed("the audit");
     let inventory = settled_at.and_then(|_| {
         users.visit_for_the_last_time();
         clients.import_for_the_last_time();
         audit::inventory(cluster).map_err(|error| incidents.push(error.to_string())).ok()
     });
+    passed("the inventory");
     incidents.extend(audit::crashes(cluster));
     coverage.sample(cluster);
     incidents.extend(coverage.missing().iter().map(|path| format!("the test never saw {path}")));
     let rare_paths = coverage.totals();
-    Record { settled_at, inventory, incidents, rare_paths, ..record(&recorder, options, retention) }
+    let calls = record(&recorder, options, retention);
+    Record { settled_at, inventory, incidents, rare_paths, phases, ..calls }
 }
 
 /// The calls and the faults, with no audit.
@@ -250,6 +265,7 @@ fn record(recorder: &Recorder<'_>, options: &Options, retention: Duration) -> Re
         inventory: None,
         incidents: Vec::new(),
         rare_paths: Default::default(),
+        phases: Vec::new(),
     }
 }
 
@@ -261,24 +277,23 @@ pub fn report(record: &Record, violations: &[Violation]) -> String {
     }
     let (seed, calls, faults) = (record.seed, record.calls.len(), record.faults.len());
     let mut text = format!("Calls by exit code: {codes:?}\nRare paths: {:?}\n", record.rare_paths);
-    let seconds = |time: Option<record::Time>| time.map_or(0, |time| time / 1_000_000);
-    let [first, last, settled, ended] = [
-        record.faults.iter().map(|fault| fault.begin).min(),
-        record.faults.iter().map(|fault| fault.end).max(),
-        record.settled_at,
-        record.calls.last().map(|call| call.end),
-    ]
-    .map(seconds);
-    writeln!(
-        text,
-        "Faults from {first} to {last} s, settled at {settled} s, last call at {ended} s"
-    )
-    .unwrap();
+    let seconds = |time: record::Time| time / 1_000_000;
+    let mut began = 0;
+    let phases = record.phases.iter().map(|(phase, end)| {
+        format!("{phase} {}", seconds(end - std::mem::replace(&mut began, *end)))
+    });
+    writeln!(text, "Seconds by phase: {}", Vec::from_iter(phases).join(", ")).unwrap();
+    let mut waits = BTreeMap::<&str, record::Time>::new();
+    for call in &record.calls {
+        *waits.entry((&call.request).into()).or_default() += call.end - call.begin;
+    }
+    let waits = BTreeMap::from_iter(waits.into_iter().map(|(kind, time)| (kind, seconds(time))));
+    writeln!(text, "Seconds in calls: {waits:?}").unwrap();
     for Violation { promise, detail } in violations.iter().take(VIOLATIONS_SHOWN) {
         writeln!(text, "{promise:?}: {detail}").unwrap();
     }
     writeln!(text, "Outcomes: {:?}", coverage::outcomes(record)).unwrap();
-    let (violations, retention) = (violations.len(), seconds(Some(record.retention)));
+    let (violations, retention) = (violations.len(), seconds(record.retention));
     text + &format!(
         "Seed {seed}, retention {retention} s: {calls} calls, {faults} faults, {violations} violations\n"
     )

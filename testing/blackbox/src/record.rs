@@ -60,6 +60,9 @@ pub struct Record {
     pub incidents: Vec<String>,
     /// How often the nodes said that they took each unusual path.
     pub rare_paths: BTreeMap<String, u64>,
+    /// When each part of the test ended.
+    #[serde(default)]
+    pub phases: Vec<(String, Time)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

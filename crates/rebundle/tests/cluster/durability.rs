@@ -11,7 +11,7 @@ use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use rebundle_node::ports::Port;
-use rebundle_store::Config;
+use rebundle_store::{Config, SKIP_SYNCS};
 use rebundle_testkit::{Shell, Signal, eventually, processes};
 use tokio::runtime::Runtime;
 
@@ -46,6 +46,7 @@ impl TracedStore {
         command.args(["-f", "-y", "--successful-only", "-o", "trace"]);
         command.args(["-e", TRACED_CALLS, "-e", SLOW_SYNCS, env!("CARGO_BIN_EXE_rebundle")]);
         command.args(["store", "--config", "store.toml"]).current_dir(shell.path(""));
+        command.env_remove(SKIP_SYNCS);
         let strace = command.stdin(Stdio::null()).spawn().expect("strace is on the PATH");
         let client = rebundle_s3::connect(&config.access()).unwrap();
         let store = Self { strace, client, runtime: Runtime::new().unwrap(), shell, _port: port };
