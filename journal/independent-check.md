@@ -21,7 +21,7 @@ noted with the times at which it began and ended. Every row names the runs and t
 | Load | Its users |
 |---|---|
 | `reruns` | Rerun, update, undo, cancel, publish and read tables of 8 bundles. One bundle is hot, and one table has 40 MB in each. Runs are queued and refused |
-| `pages` | The same over 540 bundles, of which nine in ten come out empty. Ranges end beside the edges of pages, and short ones crowd them with shapes. One user stacks undos |
+| `pages` | The same over 540 bundles, of which over nine in ten come out empty. Ranges end beside the edges of pages, and short ones crowd them with shapes. One user stacks undos |
 | `wide` | Submit 24 to 48 runs at once, over files that workers cache, while the source is replaced |
 | `pipelines` | Keep joins, totals and windows fresh through appends and reorgs, with refreshes beside reruns, rollbacks, checks, diffs and repairs |
 | `projects` | Apply edits, faulty projects, reverts and stages. Take appends and reorgs beside a slow rerun |
@@ -48,7 +48,7 @@ Findings carry these labels. P1 to P10 are the manual's ten promises, of which t
 | P1 | A committed bundle has exactly one run's rows | All |
 | P2 | No run ends with an unknown commit, and the catalog agrees with it on each job | `reruns`, `pages`, `wide`; the first half in `pipelines` |
 | P3 | The newer run or apply wins, and a late request undoes nothing | All |
-| P4 | Nothing committed is lost or redone | All |
+| P4 | Nothing committed is lost, or committed again | All |
 | P5 | A run or apply is accepted whole, or changes nothing | All but `stages` |
 | P6 | One query's rows, and a table without blocks is never a mix | `pipelines`, `projects`, `stages` |
 | P7 | A refresh leaves fresh rows. Beside a rerun it gives the new blocks, and the rerun exits only once they have its function | `pipelines`, `projects` |
@@ -65,12 +65,15 @@ Findings carry these labels. P1 to P10 are the manual's ten promises, of which t
 | J1 to J3, J11, J12 | Exit codes and counts say what happened | |
 | L10 to L12 | Collection takes all that is unused, and nothing else. `verify` finds a lost file | All; the last in `pipelines` |
 
-**Not checked.** Shares of slots, priorities, pacing, memory bounds and cache hits. An Iceberg reader's tag of a stage, `decode`, dbt and rights. `--using`, `now()`, schema changes, backups,
+**Not checked.** Work that is computed twice and committed once. Shares of slots, priorities, pacing, memory bounds and cache hits. An Iceberg reader's tag of a stage, `decode`, dbt and rights. `--using`, `now()`, schema changes, backups,
 upgrades and clocks. Unions of chains were tried only without faults. The rig's caches never reach their bound, except by a full disk. The refusals that `pipelines` excuses are matched by their words.
 
 ## Results
 
-RESULTS
+On c8d73a50, with two minutes of faults in each load, on an overloaded machine.
+
+**One promise was broken.** A late copy of the scheduler's request to place a stage dropped the tables that the same apply had built since. The apply had exited 0, and
+its publish then found no table. With those requests doubled, 8 of 12 stages lost their tables. Production's rows were not harmed.
 
 ## Rules on replacing rows and on a table's ends, by hand
 
@@ -82,7 +85,7 @@ Each case made a table, tried a fix that should lose none of its rows, and compa
 | Pruning, and then fixes, reorgs, restores and rollbacks to a function that reads the import whole | 23 | Nothing lost. A changed model over a pruned import cannot be published from a stage |
 | Filters and joins by a later maximum, rank or average, while a source lags | 68 | `run` and `refresh` lost nothing. **`publish` and `publish --stage` lost rows in 30 of their 34** |
 | Joins, copies and restores that end sooner or begin later, also in one arm of a union | 140 | **In a union, both publishes lost rows in three scenes that `run` refuses.** A total without blocks took a source that begins later, or a declared successor that ends sooner, where a table with blocks has a gap |
-| Unions of two chains through appends and reorgs, against `query` | 26 | UNIONS |
+| Unions of two chains through appends and reorgs, against `query` | 26 | 20 were equal, and 2 full joins across the chains were refused. One stage lagged with its production input, as documented. Three stages' publishes were refused, after an append or a reorg, though no row that is due was missing |
 
 The two losses are of one kind. A new table has no rows to keep, so its run passes every guard, and the publish repeats only some of them.
 
