@@ -6,8 +6,8 @@ The simulator, the oracle and the black box were written beside the code that th
 reader who wrote none of the product listed what is promised, recorded what clients send and get back while nodes fail, and held that record against the list.
 
 ```sh
-.tools/python/bin/python testing/promises/run.py target/release/rebundle --seed 7
-.tools/python/bin/python testing/promises/run.py target/release/rebundle --seed 8 --minio .tools/minio/bin/minio
+.tools/python/bin/python testing/load/promises/run.py target/release/rebundle --seed 7
+.tools/python/bin/python testing/load/promises/run.py target/release/rebundle --seed 8 --minio .tools/minio/bin/minio
 ```
 
 Each runs six loads in turn, on about three cores. It is not in CI, since that takes over half an hour. `--loads` picks some, `--check RECORD` judges a kept record again,

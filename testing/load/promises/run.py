@@ -1,7 +1,7 @@
 """Runs seeded loads on a cluster of real processes while its nodes fail, records every call, and
 holds the record against the promises. journal/independent-check.md has the method.
 
-    python testing/promises/run.py target/release/rebundle --seed 1 [--minio PATH]
+    python testing/load/promises/run.py target/release/rebundle --seed 1 [--minio PATH]
 
 It exits 1 if a promise is broken, and 2 if a load or a checker did not do its job. Either keeps the
 record and the logs in the temporary folder. The seed fixes each client's choices, not the timing.
