@@ -72,6 +72,23 @@ upgrades and clocks. Unions of chains were tried only without faults. The rig's 
 
 On c8d73a50, with two minutes of faults in each load, on an overloaded machine.
 
+| Load | Store and seed | Calls | Faults | Reached | Verdict |
+|---|---|--:|--:|---|---|
+| `reruns` | Stand-in 3301, 3302 | 5,103 | 55 | 263 runs | Held |
+| | MinIO 3202, 3203; 3205 for 80 s of lost disks and takeovers | 4,855 | 51 | 241 runs. One node's disk was emptied, and once put back | Held |
+| `pages` | Stand-in 3301 | 2,202 | 30 | 22,007 commits, 14 undos | Held |
+| | MinIO 3202, 3203 | 1,867 | 29 | 16,189 commits, 12 undos | Held |
+| `wide` | Stand-in 3301 | 6,950 | 28 | 251 runs in scans of over 16; cached files spoilt 1,848 times | Held |
+| | MinIO 3202 | 3,791 | 24 | 107 and 124 | Held |
+| `pipelines` | Stand-in 3301, 3302 | 1,715 | 51 | 47 refreshes | Held |
+| | MinIO 3202 | 678 | 13 | 14 refreshes | Held |
+| `projects` | Stand-in 3301; 3401 for 200 s of link faults and takeovers | 1,626 | 61 | 41 applies, 14 refreshes beside a rerun | Held |
+| | MinIO 3202 | 563 | 21 | 7 applies, 1 such refresh | Held |
+| `stages` | Stand-in 3301 | 447 | 38 | 25 switches, with 23 kills and 119 reads during them | **P3 and P9 broken.** No read was a mix |
+| | MinIO 3203 | 323 | 24 | 12 switches, with 9 and 69 | Held |
+
+No forgery passed. MinIO 3205 was not forged, and forging `pages` on MinIO 3203 stopped at a crash of the checker, which is mended.
+
 **One promise was broken.** A late copy of the scheduler's request to place a stage dropped the tables that the same apply had built since. The apply had exited 0, and
 its publish then found no table. With those requests doubled, 8 of 12 stages lost their tables. Production's rows were not harmed.
 
@@ -110,4 +127,5 @@ does not miss one that the page has dropped. And one test expects a broken promi
 - The HTTP API was expected to list each slot's jobs at `nodes`, as the command does. Runs that share a scan are each charged their part of its bytes, which shows the width more simply.
 - Two faults were first reported by the checkers and were theirs. One took a job's early `open` for its last state, once long runs were sampled. The other did not know that a refresh
   which has handed over is cancelled with its heir.
+- The first `pages` had few undos that were not refused, since other writers were always at work. One user now has a table nearly to herself.
 - With every kind of fault and turn, two minutes held one or two switches. So `stages` is a load of its own, with only short faults.

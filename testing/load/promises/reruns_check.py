@@ -553,7 +553,7 @@ class RerunsCheck(Check):
         return found
 
     def seq(self, run: str | None) -> int:
-        return int(self.final[run]["seq"]) if run else 0
+        return int((self.final.get(run) or self.seen[run][0])["seq"]) if run else 0
 
     def work_out_undone(self, sure: tuple[str, ...], maybe: tuple[str, ...]) -> set[frozenset[str]]:
         """The runs that are undone, for each choice among the undos that may have been accepted."""
