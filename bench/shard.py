@@ -13,13 +13,19 @@ import sets
 from history import History
 from work import TABLES, Job
 
+HOT_FACTOR = 40
+
 
 def generate(args: argparse.Namespace) -> None:
-    history = History(args.folder, args.seed, args.bundles, args.mean_rows)
     jobs = [Job(file) for file in sets.Work(sets.SETS[args.set], "binary").files()]
     first = (args.first_block - mainnet.FIRST_BLOCK) // 1000
     answers: dict[str, sets.Digest] = {}
     for index in range(first, first + args.bundles):
+        mean_rows = args.mean_rows
+        if args.hot and index == first:
+            drawn = mainnet.Bundle(args.seed, index, mean_rows).rows
+            mean_rows = round(mean_rows * HOT_FACTOR * mean_rows / drawn)
+        history = History(args.folder, args.seed, args.bundles, mean_rows)
         history.write_bundle(index, "binary", TABLES, args.folder)
         block = mainnet.FIRST_BLOCK + index * 1000
         bundle = {table: next(args.folder.glob(f"{table}/*__{block}_to_*")) for table in TABLES}
@@ -46,7 +52,7 @@ def main() -> None:
         each.set_defaults(action=action)
         each.add_argument("folder", type=Path)
     generating.add_argument("--set", required=True, choices=sets.SETS)
-    for option in ["--seed", "--first-block", "--bundles", "--mean-rows"]:
+    for option in ["--seed", "--first-block", "--bundles", "--mean-rows", "--hot"]:
         generating.add_argument(option, type=int, required=True)
     args = parser.parse_args()
     args.action(args)

@@ -1,11 +1,12 @@
 """Generates a chain into the bucket, and checks tables against it, in shards of a few bundles.
 
-No machine needs all of it. A Corvid chain has logs for the dozen decoders, and at most one hot
-bundle in a shard. With `--set`, it is the chain of ../history.py, which has four tables.
+No machine needs all of it. A shard has at most one hot bundle, of 40 times the usual rows. A Corvid
+chain has logs for the dozen decoders. With `--set`, it is ../history.py's, which has four tables.
 """
 
 import argparse
 import gzip
+import heapq
 import json
 import os
 import subprocess
@@ -18,6 +19,8 @@ from pathlib import Path
 from cluster import Cluster
 
 BUNDLE_BLOCKS = 1000
+# What a hot bundle costs to make or check, in ordinary ones.
+HOT_COST = 40
 SHARD = [sys.executable, str(Path(__file__).parent.parent / "shard.py")]
 ONE_THREAD = os.environ | {"POLARS_MAX_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 
@@ -29,12 +32,12 @@ class Shard:
 
     def arguments(self, options: argparse.Namespace) -> list[str]:
         place = f"--first-block {self.blocks.start} --bundles {len(self.blocks) // BUNDLE_BLOCKS}"
-        kind = f"--set {options.set}" if options.set else f"--hot {int(self.is_hot)}"
+        kind = f"--hot {int(self.is_hot)}" + (f" --set {options.set}" if options.set else "")
         return f"{place} --seed {options.seed} --mean-rows {options.mean_rows} {kind}".split()
 
 
 def shards(options: argparse.Namespace) -> list[Shard]:
-    """This machine's. The hot ones are dealt out first, since they take longest."""
+    """This part's. The hot ones are dealt out first, each to the part with the least work."""
     part, parts = map(int, options.part.split("/"))
     end = options.first_block + options.bundles * BUNDLE_BLOCKS
     step = options.shard_bundles * BUNDLE_BLOCKS
@@ -42,7 +45,12 @@ def shards(options: argparse.Namespace) -> list[Shard]:
         Shard(range(start, min(start + step, end)), index % options.hot_every == 0)
         for index, start in enumerate(range(options.first_block, end, step))
     ]
-    return sorted(every, key=lambda shard: not shard.is_hot)[part::parts]
+    loads, own = [(0, it) for it in range(parts)], []
+    for shard in sorted(every, key=lambda shard: not shard.is_hot):
+        load, taker = loads[0]
+        heapq.heapreplace(loads, (load + options.shard_bundles + HOT_COST * shard.is_hot, taker))
+        own += [shard] * (taker == part)
+    return own
 
 
 def generate(cluster: Cluster, options: argparse.Namespace) -> None:

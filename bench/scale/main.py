@@ -55,7 +55,7 @@ def main() -> None:
         each.add_argument("--prefix", default="chain", help="where the chain is in the bucket")
         each.add_argument("--shard-bundles", type=int, default=5)
         each.add_argument("--hot-every", type=int, default=20, help="one shard in so many is hot")
-        each.add_argument("--part", default="0/1", help="I/N takes every Nth shard, from the Ith")
+        each.add_argument("--part", default="0/1", help="I/N takes the Ith of N equal parts")
         each.add_argument("--at-once", type=int, default=2, help="shards in TMPDIR at a time")
 
     options = parser.parse_args()

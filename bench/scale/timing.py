@@ -1,12 +1,15 @@
 """Runs functions at once, and reports how long they took and how their commits came in."""
 
 import argparse
+import contextlib
 import json
 import tempfile
 import time
 import uuid
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from subprocess import CalledProcessError
 from threading import Event
 from typing import Any
 
@@ -14,6 +17,10 @@ from cluster import Cluster
 
 SMALL_RUN_PAUSE_S = 8
 PROGRESS_PAUSE_S = 0.5
+PROBE_BYTES = 1 << 20
+
+Request = tuple[Callable[[], object], float]
+"""What to do, and how long to pause before each time."""
 
 
 def with_bug(sql: str) -> str:
@@ -21,26 +28,45 @@ def with_bug(sql: str) -> str:
     return f"SELECT * FROM (\n{sql}\n) WHERE block_number % 50 = 0"
 
 
-def small_runs(cluster: Cluster, options: argparse.Namespace, ended: Event) -> list[float]:
-    """The seconds that the first function takes over a few blocks, again and again."""
+def timed(action: Callable[[], object], pause: float, ended: Event) -> list[float]:
+    """The seconds that it takes, again and again. A try that fails counts until one succeeds."""
     seconds: list[float] = []
-    while options.small and not ended.wait(SMALL_RUN_PAUSE_S):
-        table, function = f"small_{uuid.uuid4().hex}", str(options.functions[0])
+    while not ended.wait(pause):
         began = time.monotonic()
-        blocks = ["--blocks", options.small, "--namespace", options.namespace]
-        cluster.command("run", function, "--into", table, *blocks)
+        while not ended.is_set():
+            with contextlib.suppress(CalledProcessError):
+                action()
+                break
         seconds.append(round(time.monotonic() - began, 2))
     return seconds
 
 
-def progress(cluster: Cluster, prefix: str, ended: Event) -> list[tuple[float, int]]:
-    """How many bundles the runs with such IDs had committed, after so many seconds."""
-    samples: list[tuple[float, int]] = []
+def bystanders(cluster: Cluster, options: argparse.Namespace) -> dict[str, Request]:
+    """What other users ask for meanwhile."""
+
+    def small_run() -> None:
+        blocks = ["--blocks", options.small, "--namespace", options.namespace]
+        table = f"small_{uuid.uuid4().hex}"
+        cluster.command("run", str(options.functions[0]), "--into", table, *blocks)
+
+    def upload() -> None:
+        cluster.bucket.write(f"probes/{uuid.uuid4()}", bytes(PROBE_BYTES))
+
+    return {
+        "Listing the runs": (lambda: cluster.command("runs"), PROGRESS_PAUSE_S),
+        "Uploading 1 MiB with curl": (upload, PROGRESS_PAUSE_S),
+    } | ({"A small run": (small_run, SMALL_RUN_PAUSE_S)} if options.small else {})
+
+
+def progress(cluster: Cluster, prefix: str, ended: Event) -> list[tuple[float, int, list[str]]]:
+    """After so many seconds, what the runs with such IDs had committed, and what each waited for."""
+    samples: list[tuple[float, int, list[str]]] = []
     began = time.monotonic()
     while not ended.wait(PROGRESS_PAUSE_S):
         runs = [run for run in cluster.command("runs") if run["run"].startswith(prefix)]
         committed = sum(run["counts"]["committed"] for run in runs)
-        samples.append((round(time.monotonic() - began, 1), committed))
+        waits = [run["waiting_for"] or "nothing" for run in runs if not run["ended_at"]]
+        samples.append((round(time.monotonic() - began, 1), committed, waits))
     return samples
 
 
@@ -55,29 +81,31 @@ def run(cluster: Cluster, options: argparse.Namespace) -> None:
             file = Path(folder, function.name)
             file.write_text(with_bug(text) if options.with_bug else text)
             named = ["--into", table, "--id", f"{prefix}_{function.stem}"]
-            return cluster.command("run", str(file), *named, *common)
+            status = cluster.command("run", str(file), *named, *common)
+        return status | {"returned": time.monotonic()}
 
-    ended = Event()
-    with ThreadPoolExecutor(len(options.functions) + 2) as analysts:
+    ended, others = Event(), bystanders(cluster, options)
+    with ThreadPoolExecutor(len(options.functions) + len(others) + 1) as analysts:
         watching = analysts.submit(progress, cluster, prefix, ended)
-        small = analysts.submit(small_runs, cluster, options, ended)
-        began = time.monotonic()
+        requests = {name: analysts.submit(timed, *it, ended) for name, it in others.items()}
+        began, report = time.monotonic(), {"tag": options.tag, "began": time.time()}
         try:
             runs = list(analysts.map(one, options.functions))
         finally:
             ended.set()
-        seconds = time.monotonic() - began
-    report = {"tag": options.tag, "seconds": round(seconds, 2), "small_seconds": small.result()}
+        report["seconds"] = round(time.monotonic() - began, 2)
+    report["run_seconds"] = [round(run["returned"] - began, 1) for run in runs]
     report["jobs"] = sum(run["counts"]["committed"] for run in runs)
     report["seconds_to_percent"] = {
         percent: next(
-            (at for at, done in watching.result() if done * 100 >= percent * report["jobs"]),
+            (at for at, done, _ in watching.result() if done * 100 >= percent * report["jobs"]),
             report["seconds"],
         )
-        for percent in [5, 25, 50, 75, 95, 99]
+        for percent in [5, 25, 50, 75, 90, 95, 99]
     }
     report["rows"] = sum(run["rows"] for run in runs)
     for field in ["slot_ms", "redone_ms", "bytes_read", "bytes_written", "ever_unresolved"]:
         report[field] = sum(run["work"][field] for run in runs)
     report["longest_unresolved_ms"] = max(run["work"]["longest_unresolved_ms"] for run in runs)
-    print(json.dumps(report))
+    report["requests"] = {name: it.result() for name, it in requests.items()}
+    print(json.dumps(report | {"progress": watching.result()}))
