@@ -1,6 +1,7 @@
 """Moves files to and from a cluster's data bucket with curl, so that a machine needs no packages."""
 
 import json
+import os
 import random
 import socket
 import subprocess
@@ -33,6 +34,16 @@ class Bucket:
             self.get([(key, Path(file.name))])
             return Path(file.name).read_bytes()
 
+    def create(self, key: str) -> bool:
+        """Makes an empty object, unless there is one."""
+        options = [("url", self._url(key)), ("request", "PUT"), ("data", "")]
+        options += [("header", "If-None-Match: *"), ("output", os.devnull)]
+        status = self._curl([*options, ("write-out", "%{http_code}")], "--retry 5")
+        return {"200": True, "412": False}[status]
+
+    def _url(self, key: str) -> str:
+        return f"{self.store['endpoint'].rstrip('/')}/{self.store['bucket']}/{key}"
+
     def _any_node(self) -> str:
         """One of the endpoint's addresses, for `--resolve`. curl would always take the first."""
         url = urlsplit(self.store["endpoint"])
@@ -41,14 +52,16 @@ class Bucket:
         return f"{url.hostname}:{port}:{address}"
 
     def _transfer(self, direction: str, files: Iterable[tuple[str, Path]]) -> None:
-        base = f"{self.store['endpoint'].rstrip('/')}/{self.store['bucket']}"
         transfers = [
             option
             for key, path in files
-            for option in [("url", f"{base}/{key}"), (direction, str(path))]
+            for option in [("url", self._url(key)), (direction, str(path))]
         ]
-        if not transfers:
-            return
+        if transfers:
+            retries = "--fail --fail-early --retry 5 --retry-all-errors"
+            self._curl(transfers, f"{retries} --parallel --parallel-max 8")
+
+    def _curl(self, transfers: list[tuple[str, str]], flags: str) -> str:
         options = [
             ("user", f"{self.store['access_key']}:{self.store['secret_key']}"),
             ("aws-sigv4", f"aws:amz:{self.store['region']}:s3"),
@@ -58,6 +71,5 @@ class Bucket:
         ]
         # On stdin, the keys stay out of the process list.
         config = "".join(f"{name} = {json.dumps(value)}\n" for name, value in options)
-        flags = "--fail --fail-early --no-progress-meter --globoff --retry 5 --retry-all-errors"
-        command = ["curl", *flags.split(), "--parallel", "--parallel-max", "8", "--config", "-"]
-        subprocess.run(command, input=config, text=True, stdout=subprocess.DEVNULL, check=True)
+        command = ["curl", *flags.split(), "--no-progress-meter", "--globoff", "--config", "-"]
+        return subprocess.check_output(command, input=config, text=True)

@@ -9,11 +9,13 @@ import gzip
 import heapq
 import json
 import os
+import random
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import takewhile
 from pathlib import Path
 
 from cluster import Cluster
@@ -21,6 +23,7 @@ from cluster import Cluster
 BUNDLE_BLOCKS = 1000
 # What a hot bundle costs to make or check, in ordinary ones.
 HOT_COST = 40
+HELPED_PARTS = 20
 SHARD = [sys.executable, str(Path(__file__).parent.parent / "shard.py")]
 ONE_THREAD = os.environ | {"POLARS_MAX_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 
@@ -36,21 +39,37 @@ class Shard:
         return f"{place} --seed {options.seed} --mean-rows {options.mean_rows} {kind}".split()
 
 
-def shards(options: argparse.Namespace) -> list[Shard]:
-    """This part's. The hot ones are dealt out first, each to the part with the least work."""
-    part, parts = map(int, options.part.split("/"))
+def dealt(options: argparse.Namespace, parts: int) -> list[list[Shard]]:
+    """The hot shards go first, each to the part with the least work."""
     end = options.first_block + options.bundles * BUNDLE_BLOCKS
     step = options.shard_bundles * BUNDLE_BLOCKS
     every = [
         Shard(range(start, min(start + step, end)), index % options.hot_every == 0)
         for index, start in enumerate(range(options.first_block, end, step))
     ]
-    loads, own = [(0, it) for it in range(parts)], []
+    loads = [(0, it) for it in range(parts)]
+    hands: list[list[Shard]] = [[] for _ in range(parts)]
     for shard in sorted(every, key=lambda shard: not shard.is_hot):
         load, taker = loads[0]
         heapq.heapreplace(loads, (load + options.shard_bundles + HOT_COST * shard.is_hot, taker))
-        own += [shard] * (taker == part)
-    return own
+        hands[taker].append(shard)
+    return hands
+
+
+def shards(cluster: Cluster, options: argparse.Namespace) -> Iterator[Shard]:
+    """This part's, and with `--claims` those that a few other parts have not reached yet."""
+    part, parts = map(int, options.part.split("/"))
+    hands = dealt(options, parts)
+
+    def claim(shard: Shard) -> bool:
+        return cluster.bucket.create(f"claims/{options.claims}/{shard.blocks.start}")
+
+    if options.claims is None:
+        yield from hands[part]
+        return
+    yield from filter(claim, hands[part])
+    for hand in random.sample(hands, min(parts, HELPED_PARTS)):
+        yield from takewhile(claim, (it for it in reversed(hand) if not it.is_hot))
 
 
 def generate(cluster: Cluster, options: argparse.Namespace) -> None:
@@ -59,11 +78,15 @@ def generate(cluster: Cluster, options: argparse.Namespace) -> None:
             program = SHARD if options.set else ["rebundle"]
             command = [*program, "generate", folder, *shard.arguments(options)]
             subprocess.run(command, env=ONE_THREAD, check=True)
-            files = Path(folder).glob("*/*")
-            cluster.bucket.put((f"{options.prefix}/{it.relative_to(folder)}", it) for it in files)
+            files = {
+                f"{options.prefix}/{it.relative_to(folder)}": it for it in Path(folder).glob("*/*")
+            }
+            # The answers go last, so that they show a whole shard.
+            for last in [False, True]:
+                cluster.bucket.put(it for it in files.items() if ("/answers/" in it[0]) == last)
 
-    with ThreadPoolExecutor(options.at_once) as pool:
-        list(pool.map(one, shards(options)))
+    for shard in shards(cluster, options):
+        one(shard)
 
 
 def list_files(cluster: Cluster, options: argparse.Namespace) -> None:
@@ -96,6 +119,5 @@ def check(cluster: Cluster, options: argparse.Namespace) -> None:
         rows = sum(int(line.split()[1]) for line in lines.splitlines())
         return len(tables) * len(shard.blocks) // BUNDLE_BLOCKS, rows
 
-    with ThreadPoolExecutor(options.at_once) as pool:
-        right = list(pool.map(one, shards(options)))
+    right = list(map(one, shards(cluster, options)))
     print(json.dumps({"jobs": sum(n for n, _ in right), "rows": sum(n for _, n in right)}))

@@ -1,7 +1,7 @@
 """Times reruns on a cluster of many machines, and checks every bundle that they wrote.
 
-`ceiling`, `generate` and `check` are run on many machines at once, the last two each with its own
-`--part`. `rebundle` and `corvid-check` must be on the PATH.
+`ceiling`, `generate` and `check` are run on many machines at once, the last two once for each core,
+with its own `--part`. `rebundle` and `corvid-check` must be on the PATH.
 """
 
 import argparse
@@ -56,7 +56,7 @@ def main() -> None:
         each.add_argument("--shard-bundles", type=int, default=5)
         each.add_argument("--hot-every", type=int, default=20, help="one shard in so many is hot")
         each.add_argument("--part", default="0/1", help="I/N takes the Ith of N equal parts")
-        each.add_argument("--at-once", type=int, default=2, help="shards in TMPDIR at a time")
+        each.add_argument("--claims", help="a new word, under which parts help slower ones")
 
     options = parser.parse_args()
     if options.cluster is None:
