@@ -5,6 +5,7 @@
 //! upload carries a checksum. Every request ends, in an answer or an error, and [`ErrorKind`] says
 //! what to do then.
 
+mod balance;
 mod checksum;
 mod create;
 mod credentials;

@@ -18,7 +18,7 @@ use futures::stream::FuturesUnordered;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
-    HttpResponseBody, HttpService, ReqwestConnector,
+    HttpResponseBody, HttpService,
 };
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -76,8 +76,7 @@ impl Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let connect =
-            |wait| ReqwestConnector::default().connect(&options.clone().with_read_timeout(wait));
+        let connect = |wait| crate::balance::connect(options.clone().with_read_timeout(wait));
         let clients = [connect(SILENCE)?, connect(SILENCE)?, connect(LONGEST_UPLOAD)?];
         Ok(HttpClient::new(Transport::new(*self, clients)))
     }

@@ -1,0 +1,115 @@
+//! Where requests go, on a virtual clock.
+
+use std::sync::atomic::AtomicU64;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use itertools::Itertools;
+use object_store::client::HttpRequestBody;
+use tokio::time::sleep;
+
+use super::*;
+
+const USUAL_MS: u64 = 20;
+
+#[derive(Debug)]
+struct Machine {
+    ms: AtomicU64,
+    status: u16,
+    served: AtomicUsize,
+}
+
+#[derive(Debug)]
+struct Address(Arc<Machine>);
+
+#[async_trait::async_trait]
+impl HttpService for Address {
+    async fn call(&self, _: HttpRequest) -> Result<HttpResponse, HttpError> {
+        self.0.served.fetch_add(1, Relaxed);
+        sleep(Duration::from_millis(self.0.ms.load(Relaxed))).await;
+        let mut reply = HttpResponse::new(Bytes::new().into());
+        *reply.status_mut() = self.0.status.try_into().unwrap();
+        Ok(reply)
+    }
+}
+
+struct Store {
+    machines: Vec<Arc<Machine>>,
+    balancer: Balancer,
+    opened: Arc<AtomicUsize>,
+}
+
+impl Store {
+    /// Each machine answers after so many milliseconds, with that status.
+    fn of(machines: impl IntoIterator<Item = (u64, u16)>) -> Self {
+        let machine = |(ms, status): (u64, _)| Machine { ms: ms.into(), status, served: 0.into() };
+        let machines = machines.into_iter().map(machine).map(Arc::new).collect_vec();
+        let (all, opened) = (machines.clone(), Arc::new(AtomicUsize::new(0)));
+        let (count, addresses) = (Arc::clone(&opened), Arc::new(all.len().into()));
+        let open = move |turn: usize| {
+            count.fetch_add(1, Relaxed);
+            Ok(HttpClient::new(Address(Arc::clone(&all[turn % all.len()]))))
+        };
+        Self { machines, balancer: Balancer::new(Box::new(open), addresses).unwrap(), opened }
+    }
+
+    /// Each machine's share of the requests that so many streams make in half a minute.
+    async fn shares(&self, streams: usize) -> Vec<f64> {
+        let end = Instant::now() + Duration::from_secs(30);
+        let stream = async |_| {
+            while Instant::now() < end {
+                self.balancer.call(HttpRequest::new(HttpRequestBody::empty())).await.unwrap();
+            }
+        };
+        join_all((0..streams).map(stream)).await;
+        let served = self.machines.iter().map(|it| it.served.swap(0, Relaxed)).collect_vec();
+        served.iter().map(|it| *it as f64 / served.iter().sum::<usize>() as f64).collect()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_machines_get_hardly_any_requests_even_if_the_first_few_are_all_slow() {
+    for streams in [1, 8, 32] {
+        let store = Store::of((0..20).map(|it| (USUAL_MS * if it < 3 { 10 } else { 1 }, 200)));
+        let slow: f64 = store.shares(streams).await[..3].iter().sum();
+        assert!(slow < 0.01, "{slow} of {streams} streams' requests");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_refuses_at_once_draws_no_requests() {
+    let store = Store::of([(1, 503), (USUAL_MS, 200), (USUAL_MS, 200)]);
+    assert!(store.shares(4).await[0] < 0.01);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_has_recovered_is_used_again() {
+    let store = Store::of([(50 * USUAL_MS, 200), (USUAL_MS, 200)]);
+    assert!(store.shares(4).await[0] < 0.01);
+    store.machines[0].ms.store(USUAL_MS, Relaxed);
+    assert!(store.shares(4).await[0] > 0.4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_process_spreads_over_many_machines_and_trades_none_that_is_as_quick() {
+    let store = Store::of([(USUAL_MS, 200); 32]);
+    assert!(store.shares(256).await.iter().all(|share| *share < 0.05));
+    assert_eq!(store.opened.load(Relaxed), 32);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_address_has_one_client() {
+    let store = Store::of([(USUAL_MS, 503)]);
+    store.shares(64).await;
+    assert_eq!(store.opened.load(Relaxed), 1);
+}
+
+#[test]
+fn each_turn_leads_with_its_own_address_however_they_are_listed() {
+    let listed = (1..=5).map(|it| IpAddr::from([127, 0, 0, it])).collect_vec();
+    let rotation = |turn| Rotation { seed: 7, turn, addresses: Arc::default() };
+    let orders = (0..5).map(|turn| rotation(turn).arrange(listed.clone())).collect_vec();
+    assert!(orders.iter().map(|it| it[0]).all_unique());
+    assert!(orders.iter().all(|it| it.iter().sorted().eq(&listed)));
+    assert_eq!(rotation(3).arrange(listed.into_iter().rev().collect()), orders[3]);
+}
