@@ -34,10 +34,14 @@ pub fn witnesses(files: Vec<SourceFile>) -> Vec<SourceFile> {
             *known = (rank, at).max(*known);
         };
         note((0, &*file.bucket, ""), names::span(file).end);
-        if let Some(named) = names::parse(name).filter(|_| file.rows > 0) {
+        let named = names::parse(name);
+        if let Some(named) = named.filter(|_| file.rows > 0) {
             note((1, named.dataset, ""), named.blocks.overlaps(file.blocks).into());
         }
+        // A series whose names all have this file's first block cannot go on among later blocks.
+        let own = named.filter(|it| file.rows == 0 || it.blocks.overlaps(file.blocks));
         shards::parts_of(name)
+            .filter(|((before, _), _)| own.is_none_or(|it| before.len() <= it.dataset.len()))
             .for_each(|((before, after), number)| note((2, before, after), number));
     }
     kept.extend(last.into_values().map(|it| it.1));
@@ -79,10 +83,21 @@ mod tests {
         file(format!("{folder}/logs__{start}_to_{}.parquet", start + 999), start, start + 1000)
     }
 
-    /// The numbers of a range also read as those of a part, each in a series of its own. Eight files would do.
     #[test]
-    fn known_issue_every_file_with_a_range_in_its_name_is_a_witness() {
-        assert_eq!(witnesses(Vec::from_iter((0..40).map(|it| named("a", it * 1000)))).len(), 40);
+    fn a_few_files_stand_for_any_number_whatever_their_extractor() {
+        let forms: [fn(u64, u64) -> String; 6] = [
+            |first, last| format!("a/ethereum__logs__{first:08}_to_{last:08}.parquet"),
+            |first, last| format!("a/erc20_{first}_to_{last}_part000.parquet"),
+            |first, last| format!("a/{first:012}_to_{last:012}.parquet"),
+            |first, last| format!("a/{first:010}-{:010}.parquet", last + 1),
+            |first, last| format!("a/{first:010}-{last:010}-32ee9457/logs.parquet"),
+            |first, _| format!("a/1000/{first}.parquet"),
+        ];
+        for form in forms {
+            let all = (0..40).map(|it| it * 1000).map(|it| file(form(it, it + 999), it, it + 1000));
+            let few = witnesses(all.collect());
+            assert!(few.len() <= 8, "{} like {}", few.len(), few[0].key);
+        }
     }
 
     #[test]
@@ -110,6 +125,7 @@ mod tests {
             for page in [1, 4, 8, 10, 50] {
                 let few =
                     witnesses(old.chunks(page).flat_map(|it| witnesses(it.to_vec())).collect());
+                assert!(few.len() <= 8, "{}", few.len());
                 assert_eq!(vouched(&few), vouched(&old), "in pages of {page}");
             }
         }
