@@ -279,6 +279,9 @@ pub struct Pass {
     pub remaking: Remaking,
     /// As in [`TablePlan::beside`].
     pub beside: BTreeSet<RunId>,
+    /// Its bundles before this block have its function's rows, from input that has changed only in later blocks.
+    #[serde(default)]
+    pub same_until: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -41,6 +41,13 @@ pub struct Stage {
     pub gathers: bool,
     /// Its rows have no places: each task that reads it gets them all.
     pub broadcasts: bool,
+    /// It sends what each bundle tells the others of its keys. Beyond the [`Wanted`] blocks, it may tell
+    /// that for many bundles at once, and leave out the keys that those blocks lack.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub summarises: bool,
+    /// It is the last, and no later block of any source has a say in a bundle's rows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub looks_back: bool,
 }
 
 /// Whether the result has no block column, so that one commit replaces all of it.
@@ -56,6 +63,26 @@ pub struct StageTask {
     /// For each of [`Stage::inputs`], the files that have any of those places, in the order of
     /// their jobs. A partial's [`DataFile::blocks`] are its places.
     pub partials: Vec<Vec<DataFile>>,
+    /// None stands for all blocks.
+    #[serde(default)]
+    pub wanted: Option<Wanted>,
+}
+
+/// The bundles that a run computes. Its partials may lack what any other would need.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wanted {
+    pub blocks: BlockRange,
+    /// The task's inputs have their files too.
+    pub has_files: bool,
+}
+
+/// The cause of a job's failure, if its bundle is not [`Wanted`] and must be computed after all.
+pub const NOT_SPARED: &str = "the table no longer has the rows that this refresh meant to keep";
+
+impl StageTask {
+    pub fn wanted_blocks(&self) -> BlockRange {
+        self.wanted.map_or(BlockRange { start: 0, end: u64::MAX }, |it| it.blocks)
+    }
 }
 
 impl BundleId {

@@ -67,6 +67,8 @@ pub(crate) struct Run {
     pub open_stage: Option<usize>,
     /// For an undo that has started, the bundles that it has yet to come to.
     pub to_restore: Option<BundleSet>,
+    /// Those of the bundles that its last stage spares which have no result yet.
+    pub to_spare: BundleSet,
     /// Jobs by their stage, which is ahead of what `counts` shows.
     pub sealed: u64,
     pub settled: u64,
@@ -114,6 +116,7 @@ impl Run {
             comparison,
             reviews: BTreeMap::new(),
             to_restore: None,
+            to_spare: BundleSet::default(),
             open_stage: None,
             sealed: 0,
             settled: 0,

@@ -247,7 +247,11 @@ impl Slot {
         span: Span,
         staged: Option<StageTask>,
     ) -> Result<Vec<Attempt>> {
-        let blocks = staged.as_ref().map_or(bundle.blocks(), |it| it.places);
+        let blocks = match &staged {
+            Some(StageTask { wanted: Some(_), .. }) => BlockRange { start: 0, end: u64::MAX },
+            Some(task) => task.places,
+            None => bundle.blocks(),
+        };
         self.serial += 1;
         let job = |run: &&Run| JobId { run: run.plan.run.clone(), bundle, generation: 0 };
         let jobs: Vec<_> = runs.iter().map(job).collect();

@@ -15,7 +15,7 @@ use rebundle_model::api::tables::TableFiles;
 use rebundle_model::connection::Connection;
 use rebundle_model::job::DataFile;
 use rebundle_model::plan::{Dialect, Function, Language, Splitting};
-use rebundle_model::stages::{BUCKETS, Cut, Stage, StageTask};
+use rebundle_model::stages::{BUCKETS, Cut, Stage, StageTask, Wanted};
 use rebundle_model::worker_link::Ending;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem, ProblemKind, Span};
 use serde::Serialize;
@@ -178,14 +178,29 @@ impl Driver {
         Ok(alone)
     }
 
-    /// Every stage has several tasks, which are divided at a place that follows from the query.
+    /// Half of the windows that can be are computed a bundle at a time, as by a refresh.
     fn in_stages(&mut self, run: &Run) -> Result<Answer> {
+        let choice = xxh3_64(run.plan.function.text.as_bytes());
+        if !run.plan.stages.iter().any(|it| it.summarises) || choice.is_multiple_of(2) {
+            return self.in_stages_for(run, None);
+        }
+        let BlockRange { start, end } = BUSY.blocks();
+        let each = [(0, start), (start, end), (end, end + BUNDLE_BLOCKS)].map(|(start, end)| {
+            let blocks = BlockRange { start, end };
+            self.in_stages_for(run, Some(Wanted { blocks, has_files: true }))
+        });
+        Ok(concat(each.into_iter().collect::<Result<Vec<_>>>()?))
+    }
+
+    /// Every stage has several tasks, which are divided at a place that follows from the query.
+    fn in_stages_for(&mut self, run: &Run, wanted: Option<Wanted>) -> Result<Answer> {
         let (stages, mut made) = (&run.plan.stages, Vec::<Vec<DataFile>>::new());
         let mut answers = Vec::new();
         for (stage, Stage { cut, inputs, .. }) in stages.iter().enumerate() {
             let choice = xxh3_64(format!("{stage}{}", run.plan.function.text).as_bytes());
             let (is_last, BlockRange { start, end }) = (stage + 1 == stages.len(), BUSY.blocks());
             let bounds = match cut {
+                _ if is_last && let Some(it) = wanted => vec![it.blocks.start, it.blocks.end],
                 Cut::Keys => vec![0, 1 + choice % (BUCKETS / 2 - 1), BUCKETS / 2, BUCKETS],
                 Cut::Blocks if is_last || !choice.is_multiple_of(3) => {
                     vec![0, start, end, end + BUNDLE_BLOCKS]
@@ -197,7 +212,7 @@ impl Driver {
             for pair in bounds.windows(2) {
                 let (places, partials) =
                     (BlockRange { start: pair[0], end: pair[1] }, partials.clone());
-                let attempt = self.slot.run_stage(run, StageTask { stage, places, partials })?;
+                let attempt = self.slot.run_stage(run, StageTask { stage, places, partials, wanted })?;
                 match is_last || attempt.ending != Some(Ending::Finished) {
                     true => answers.push(self.rows(attempt)?),
                     false => files.extend(attempt.results.into_iter().flat_map(|it| it.files)),

@@ -22,26 +22,11 @@ fn a_refresh_leaves_each_recipes_rows_from_scratch_after_any_history() {
 
 #[test]
 fn new_blocks_come_beside_a_rerun_and_no_bundle_goes_back() {
-    let seeds = seeds().into_par_iter().filter(|it| UNEXPLAINED.iter().all(|known| known.0 != *it));
-    let scenes = play_all(seeds.map(|it| FIRST_SEED_BESIDE_RERUNS + it));
+    let scenes = play_all(seeds().into_par_iter().map(|it| FIRST_SEED_BESIDE_RERUNS + it));
     let mut own = scenes
         .iter()
         .filter(|it| ["rerun", "ceded", "handed"].iter().any(|word| it.0.contains(word)));
     assert!(scenes.contains_key("a bundle ceded") && own.all(|it| *it.1 > 0), "{scenes:#?}");
-}
-
-/// Seeds beside reruns in which the product and the model disagree, and how.
-const UNEXPLAINED: [(u64, &str); 2] = [
-    (105, "bundle 0 of s lacks the rows of [\"r0\"], and is not stale"),
-    (159, "bundle 0 of u lacks its new blocks"),
-];
-
-#[test]
-fn known_issue_two_histories_with_reorgs_beside_a_rerun_differ_from_their_model() {
-    for (seed, evidence) in UNEXPLAINED {
-        let violation = play(FIRST_SEED_BESIDE_RERUNS + seed, Sabotaged(None)).violation;
-        assert_eq!(violation.map(|it| it.to_string()).as_deref(), Some(evidence), "seed {seed}");
-    }
 }
 
 /// Gives the count of each scene.

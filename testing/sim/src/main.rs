@@ -34,8 +34,11 @@ struct Kind {
     /// Give most functions stages
     #[arg(long)]
     stages: bool,
-    /// Append to the sources, and refresh beside the runs
+    /// Import the sources anew, and refresh beside the runs
     #[arg(long, conflicts_with = "stages")]
+    refreshes: bool,
+    /// Append to the sources, and refresh beside the runs
+    #[arg(long, conflicts_with_all = ["stages", "refreshes"])]
     appends: bool,
     /// Make the scheduler panic too, and not only the catalog
     #[arg(long)]
@@ -46,6 +49,7 @@ impl Kind {
     fn scenario(&self, seed: u64) -> Scenario {
         let scenario = match self {
             Self { stages: true, .. } => Scenario::with_stages(seed),
+            Self { refreshes: true, .. } => Scenario::with_refreshes(seed),
             Self { appends: true, .. } => Scenario::with_appends(seed),
             _ => Scenario::new(seed),
         };

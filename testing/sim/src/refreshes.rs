@@ -74,6 +74,13 @@ impl Scenario {
         scenario
     }
 
+    /// Whether that run is one of those that make the tables whole for the [`LAST_REFRESH`].
+    pub fn is_before_last_refresh(&self, id: &RunId) -> bool {
+        let mut sequels = self.sequels.iter().flatten().map(|it| &it.1);
+        sequels.any(|it| matches!(it, Deed::Submit { run, .. } if run == id))
+            && sequels.any(|it| matches!(it, Deed::Refresh(id) if id.as_str() == LAST_REFRESH))
+    }
+
     /// Likewise, but each import only adds blocks to the last bundle, which reruns and refreshes then both want.
     pub fn with_appends(seed: u64) -> Self {
         let mut scenario = Self::with_refreshes(seed);

@@ -64,6 +64,8 @@ pub fn of(Request { function, from, into, .. }: &Request) -> Vec<Stage> {
         inputs: inputs.to_vec(),
         gathers: cut == Cut::Blocks && tables.is_empty(),
         broadcasts: false,
+        summarises: false,
+        looks_back: false,
     };
     let mut stages = vec![stage(Cut::Blocks, &[from], &[]), stage(Cut::Keys, &[], &[0])];
     if function.salt % 4 == 1 && *into != name(TOTALS) {

@@ -61,9 +61,10 @@ impl Env<'_> {
         let edit = match deed {
             Deed::Submit { run, user, .. } if !self.users.reserved.contains_key(&index) => {
                 // Some submits name no number, and the scheduler reserves one when they arrive.
-                // They may be refused, and a crowd needs all its runs.
+                // They may be refused, and a crowd needs all its runs, as the last refresh needs the last fixes.
                 let on_arrival = (self.scenario.seed + index as u64).is_multiple_of(8)
-                    && !self.scenario.is_crowd();
+                    && !self.scenario.is_crowd()
+                    && !self.scenario.is_before_last_refresh(&run);
                 self.oracle.submit_began(index);
                 if on_arrival {
                     self.oracle.submit_sent(index);

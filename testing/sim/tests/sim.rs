@@ -103,19 +103,12 @@ fn a_stage_begun_before_its_input_is_durable_is_caught() {
     });
 }
 
-/// A refresh gives a bundle the function of a run that stopped before it, and an older run opens only then.
-const KNOWN_ISSUE_OF_A_LATE_OLDER_RUN: &str = concat!(
-    "seed 105 broke half-rewritten blocks are marked, until a run rewrites them: bundle 1 is unmarked: ",
-    r#"Some("it has [JobId { run: RunId(\"refresh-2-132f7faee127\"), bundle: BundleId(1), generation: 0 }], "#,
-    r#"and a replay gives [JobId { run: RunId(\"fix-5\"), bundle: BundleId(1), generation: 0 }]")"#,
-);
-
 #[test]
 fn every_promise_holds_beside_refreshes() {
     let seeds = (SHARE.start..SHARE.end / 2).into_par_iter();
     let both = |it| [Scenario::with_refreshes(it), Scenario::with_appends(it)];
     let outcomes: Vec<_> = seeds.flat_map_iter(both).map(|it| (it.seed, simulate(&it))).collect();
-    assert_eq!(violations(&outcomes), KNOWN_ISSUE_OF_A_LATE_OLDER_RUN);
+    assert_eq!(violations(&outcomes), "");
     let events = outcomes.into_iter().flat_map(|(_, it)| it.refreshes);
     assert_eq!(events.collect::<BTreeSet<_>>(), RefreshEvent::iter().collect());
 }

@@ -1,10 +1,10 @@
 //! Which functions each bundle of a table is to have, whether it has been made or not.
 //!
 //! That follows from users' commands alone: which runs stand, what they asked for, how far they got, and
-//! what `--using` chose. Nothing here looks at what the table holds, so it cannot matter when a refresh ran.
+//! what `--using` chose. So it cannot matter when a refresh ran, unless an older run came only after one.
 //!
 //! A function reaches only blocks that its run asked for, or that its sources did not have yet. A stopped
-//! run takes no other's blocks unless it wrote them.
+//! run takes no other's blocks unless it wrote them, and an older run that comes late takes none that have its rows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -19,8 +19,9 @@ use crate::lineage::likeness::Likeness;
 use crate::lineage::reach;
 use crate::state::marks::overlap;
 use crate::state::store::Typed;
+use crate::state::summaries::Extent;
 use crate::state::writers::{Recipe, Writer, hashes, is_one_build, is_one_function};
-use crate::state::{keys, load};
+use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
 #[derive(Default)]
@@ -59,6 +60,8 @@ struct Standing<'a> {
     wrote: BundleSet,
     /// With the bundles that later runs wrote whole.
     replaced: BundleSet,
+    /// Those that a refresh gave its function before an older run stood. That run cannot write them.
+    filled: BundleSet,
 }
 
 pub(crate) fn onwards(start: u64) -> BundleSet {
@@ -120,10 +123,20 @@ fn standing<'a>(
             if !recipe.is_update {
                 overwritten.clone_from(&replaced);
             }
-            runs.push(Standing { writer, recipe, wrote, replaced });
+            runs.push(Standing { writer, recipe, wrote, replaced, filled: BundleSet::default() });
         }
     }
     runs.reverse();
+    let mut latest = None;
+    for run in &mut runs {
+        let first_swap = loaded[&run.writer.run].1.first_swap;
+        if first_swap < latest && !run.is_finished() && !run.recipe.is_update {
+            let held = summaries::held(records, history.table, &summaries::every_bundle())?;
+            let is_its = |it: &&Extent| it.remade().is_some_and(|it| it.recipe == [run.writer.seq]);
+            run.filled = BundleSet::covering(held.iter().filter(is_its).map(|it| it.blocks));
+        }
+        latest = latest.max(first_swap);
+    }
     Ok(runs)
 }
 
@@ -250,7 +263,7 @@ impl<'a> Claims<'a> {
         if !is_sure && !recipe.is_update {
             self.doubts.extend(ranges(&first_to_ask).map(|it| (it, run.writer.seq)));
         }
-        self.give(run, &first_to_ask.union(wrote));
+        self.give(run, &first_to_ask.union(wrote).union(&run.filled));
         if has_the_end {
             self.compare_with_the_end(run.writer.seq, end);
         }

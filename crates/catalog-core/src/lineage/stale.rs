@@ -397,6 +397,16 @@ impl<'a> Sources<'a> {
         Ok(changed.difference(&pruned::before(self.kept_from(&dependence.input)?)))
     }
 
+    /// Where the first bundle begins that differs from what was read whole. A lookup is one bundle.
+    pub fn first_change(&mut self, input: &Input) -> Result<u64> {
+        let Some(now) = self.table(input)?.filter(|it| it.id == input.id) else { return Ok(0) };
+        let [then, has] = [&input.marks.map(), &inputs::marks(self.records, &now)?].map(marks::bundles_of);
+        let (bundles, input) = (then.union(&has), input.clone());
+        let changed = self.changed(&Dependence { bundles, input, is_whole: false }, &now)?;
+        let first = changed.ranges().first().map(|it| it.start);
+        Ok(first.map_or(u64::MAX, |it| if now.pin().is_lookup() { 0 } else { it }))
+    }
+
     /// `now` is the table that `dependence` read, or has taken its place.
     fn changed(&mut self, dependence: &Dependence, now: &Table) -> Result<BundleSet> {
         let Dependence { bundles, input, is_whole } = dependence;

@@ -176,7 +176,7 @@ impl Runs {
             let loaded = planning(async {
                 let function = Arc::new(languages.load_stage(plan, at, stores).await?);
                 let run = Arc::new(Loaded::new(plan, Arc::clone(&function) as _)?);
-                Ok((at, LoadedStage { run, function }))
+                Ok((at, LoadedStage::new(run, function)))
             });
             *stage = loaded.await.map_err(|it| lease.end(0, ending(it.into(), false))).ok();
         }

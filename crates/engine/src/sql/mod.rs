@@ -40,4 +40,4 @@ pub use operators::EvenPool;
 pub use order::Order;
 pub use pushdown::Pushdown;
 pub use stages::{StageFunction, Staged, footprints};
-pub use whole::{Listed, Lookups, Sought, Whole, Witness, fingerprint};
+pub use whole::{Bloom, Listed, Lookups, Sought, Whole, Witness, fingerprint};

@@ -19,6 +19,7 @@ mod replay;
 mod routes;
 mod shared_scan;
 mod shelves;
+mod sieve;
 mod source;
 mod spool;
 mod stage;

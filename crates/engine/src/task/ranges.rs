@@ -4,6 +4,9 @@
 //! The ranges form a tree. A leaf's rows are computed, and a longer range's are its parts' rows, with the states
 //! of equal groups merged. Only rows that are far fewer than their input are kept.
 //!
+//! A window's summaries are kept however many they are, since a refresh sends on only the few that it needs. The
+//! bundles that it wants need their own, so those are always computed, and only kept for later.
+//!
 //! They are [memos](super::memo): each is sealed with its recipe and its files, so one that is outdated, damaged
 //! or lost is only made again. A task gives the same partial, whichever it finds.
 
@@ -31,6 +34,8 @@ use crate::sql::fingerprint;
 
 /// A refresh reads so many old rows again at most, unless one bundle or file has more.
 const LEAF_ROWS: u64 = 1 << 19;
+/// Likewise for summaries, which may be as many as the rows, and must be held.
+const SUMMARISED_ROWS: u64 = 1 << 17;
 /// Fewer are computed sooner than fetched.
 const LEAST_ROWS: u64 = 1 << 14;
 /// Above the leaves, every range that is kept is 2 to this power times as long as its parts.
@@ -46,6 +51,8 @@ pub struct Ranges<'a> {
     /// Stands for all that a range's rows rest on, but its own files.
     recipe: u128,
     puts: VecDeque<JoinHandle<()>>,
+    /// It is among wanted bundles, whose summaries are sent as they are computed.
+    only_keeps: bool,
 }
 
 impl<'a> Ranges<'a> {
@@ -57,7 +64,7 @@ impl<'a> Ranges<'a> {
         }
         let whole = run.plan.whole.iter().map(|it| &it.files).collect_vec();
         let recipe = fingerprint(&(run.recipe, inputs.task.stage, whole));
-        let ranges = Self { inputs, store, recipe, puts: VecDeque::new() };
+        let ranges = Self { inputs, store, recipe, puts: VecDeque::new(), only_keeps: false };
         // A long file is read for each range that it reaches.
         let (once, apart) =
             (ranges.rows(places), tiles(places).map(|it| ranges.rows(it)).sum::<u64>());
@@ -66,16 +73,22 @@ impl<'a> Ranges<'a> {
 
     pub async fn feed(mut self, pass: &mut Pass<'_>) -> Result<(), Fault> {
         let lease = self.inputs.lease;
-        let mut found =
-            self.fetch(tiles(self.inputs.task.places).flat_map(|it| self.kept_in(it)).collect());
-        while let Some((range, kept)) = lease.with_store(found.next()).await {
-            let rows = self.rows_of(range, kept, pass).await?;
-            pass.send(rows).await?;
+        for (places, is_wanted) in self.inputs.parts() {
+            self.only_keeps = is_wanted && self.inputs.summarises();
+            let mut found = self.fetch(tiles(places).flat_map(|it| self.kept_in(it)).collect());
+            while let Some((range, kept)) = lease.with_store(found.next()).await {
+                let rows = self.rows_of(range, kept, pass).await?;
+                self.send(rows, pass).await?;
+            }
         }
         for put in self.puts {
             _ = lease.with_store(put).await;
         }
         Ok(())
+    }
+
+    async fn send(&self, rows: Option<Rows>, pass: &mut Pass<'_>) -> Result<(), Fault> {
+        pass.send(rows.filter(|_| !self.only_keeps)).await
     }
 
     /// In the files that reach it.
@@ -86,7 +99,7 @@ impl<'a> Ranges<'a> {
     fn is_leaf(&self, range: BlockRange) -> bool {
         let rows = self.rows(range);
         bundles(range) == 1
-            || rows <= LEAF_ROWS
+            || rows <= if self.inputs.summarises() { SUMMARISED_ROWS } else { LEAF_ROWS }
             || 2 * halves(range).map(|it| self.rows(it)).iter().sum::<u64>() > 3 * rows
     }
 
@@ -113,7 +126,7 @@ impl<'a> Ranges<'a> {
     ) -> impl Stream<Item = (BlockRange, Option<Rows>)> + use<> {
         let each = ranges
             .into_iter()
-            .map(|it| (it, (self.rows(it) >= LEAST_ROWS).then(|| self.sealed(it))));
+            .map(|it| (it, (self.rows(it) >= LEAST_ROWS && !self.only_keeps).then(|| self.sealed(it))));
         let (io, lease) = (self.inputs.io(), Arc::clone(self.inputs.lease));
         let get = move |(range, sealed): (BlockRange, Option<Sealed>)| {
             let lease = Arc::clone(&lease);
@@ -133,29 +146,39 @@ impl<'a> Ranges<'a> {
         pass: &'b mut Pass<'_>,
     ) -> LocalBoxFuture<'b, Result<Option<Rows>, Fault>> {
         let find = async move {
-            if kept.is_some() {
-                return Ok(kept);
-            }
-            let rows = match self.is_leaf(range) {
-                true => pass.hold(range).await?,
-                false => self.of_parts(range, pass).await?,
+            let rows = match kept {
+                Some(rows) => Some(rows),
+                None => self.make(range, pass).await?,
             };
-            let (input, count) = (self.rows(range), |all: &Rows| {
-                all.iter().map(|it| it.num_rows() as u64).sum::<u64>()
-            });
-            let mut rows = match rows {
-                Some(rows) if input >= LEAST_ROWS => rows,
-                other => return Ok(other),
-            };
-            if count(&rows) <= input / 2 {
-                rows = pass.merged(rows).await?;
+            let input = self.rows(range);
+            if rows.as_ref().is_some_and(|it| input < LEAST_ROWS || count(it) <= input / 4) {
+                return Ok(rows);
+            } else if !self.only_keeps && self.is_leaf(range) {
+                pass.begin_sifting().await?;
             }
-            if count(&rows) > input / 4 {
-                return pass.send(Some(rows)).await.map(|()| None);
-            }
-            self.keep(range, &rows).await.map(Some)
+            self.send(rows, pass).await.map(|()| None)
         };
         find.boxed_local()
+    }
+
+    /// Likewise. It keeps them if that pays.
+    async fn make(&mut self, range: BlockRange, pass: &mut Pass<'_>) -> Result<Option<Rows>, Fault> {
+        let (input, is_leaf) = (self.rows(range), self.is_leaf(range));
+        let rows = if is_leaf { pass.hold(range).await? } else { self.of_parts(range, pass).await? };
+        if is_leaf && self.only_keeps {
+            pass.send(rows.clone()).await?;
+        }
+        let mut rows = match rows {
+            Some(rows) if input >= LEAST_ROWS => rows,
+            other => return Ok(other),
+        };
+        if count(&rows) <= input / 2 {
+            rows = pass.merged(rows).await?;
+        }
+        if count(&rows) <= input / 4 || is_leaf && self.inputs.summarises() {
+            rows = self.keep(range, &rows).await?;
+        }
+        Ok(Some(rows))
     }
 
     async fn of_parts(
@@ -175,11 +198,11 @@ impl<'a> Ranges<'a> {
                         continue;
                     }
                     held = Some(pass.merged(all).await?);
-                    pass.send(held.take_if(|it| bytes(it) > most / 2)).await?;
+                    self.send(held.take_if(|it| bytes(it) > most / 2), pass).await?;
                 }
                 (earlier, rows) => {
-                    pass.send(earlier).await?;
-                    pass.send(rows).await?;
+                    self.send(earlier, pass).await?;
+                    self.send(rows, pass).await?;
                 }
             }
         }
@@ -201,6 +224,10 @@ impl<'a> Ranges<'a> {
         self.puts.push_back(self.inputs.io().spawn(async move { sealed.put(bytes).await }));
         Ok(rows)
     }
+}
+
+fn count(rows: &Rows) -> u64 {
+    rows.iter().map(|it| it.num_rows() as u64).sum()
 }
 
 fn decode(bytes: &[u8]) -> Result<Rows, ArrowError> {

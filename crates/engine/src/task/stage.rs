@@ -8,8 +8,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::array::RecordBatch;
+use arrow::compute::filter_record_batch;
 use futures::{FutureExt, TryStreamExt};
+use parking_lot::Mutex;
 use rebundle_columnar::PartialWriter;
+use rebundle_model::stages::NOT_SPARED;
 use rebundle_model::worker_link::Ending;
 use rebundle_model::{BlockRange, layout};
 
@@ -17,10 +20,11 @@ use super::consumer::Consumer;
 use super::lease::Checkpoint;
 use super::output::Output;
 use super::ranges::Ranges;
+use super::sieve::Sieve;
 use super::stage_inputs::StageInputs;
 use super::{LeasedTask, Loaded, Runner, ending};
 use crate::batches::{unpin, visible_bytes};
-use crate::sql::StageFunction;
+use crate::sql::{StageFunction, fingerprint};
 use crate::{Call, Fault, Function, Input};
 
 /// One stage of a run. The function of `run` is `function`.
@@ -28,6 +32,16 @@ use crate::{Call, Fault, Function, Input};
 pub struct LoadedStage {
     pub run: Arc<Loaded>,
     pub function: Arc<StageFunction>,
+    sieve: Arc<Mutex<LastSieve>>,
+}
+
+/// The last that a task has made, with a fingerprint of the files that it was made from.
+type LastSieve = Option<(u128, Arc<Sieve>)>;
+
+impl LoadedStage {
+    pub fn new(run: Arc<Loaded>, function: Arc<StageFunction>) -> Self {
+        Self { run, function, sieve: Arc::default() }
+    }
 }
 
 enum Sink {
@@ -41,8 +55,15 @@ pub struct Pass<'a> {
     sink: Sink,
     pub frugal: bool,
     calls: usize,
+    /// Where the function's rows go for now, if not to the sink.
+    detour: Option<Detour>,
+    sieve: Option<Arc<Sieve>>,
+}
+
+enum Detour {
     /// Rows that are not sent on yet, and their bytes.
-    held: Option<(Vec<RecordBatch>, usize)>,
+    Held(Vec<RecordBatch>, usize),
+    Sought(Sieve),
 }
 
 impl Runner {
@@ -74,7 +95,10 @@ impl Runner {
         frugal: bool,
         started: Instant,
     ) -> Result<(), Fault> {
-        let StageInputs { lease, stage: LoadedStage { run, function }, .. } = inputs;
+        let StageInputs { lease, stage: LoadedStage { run, function, .. }, task, .. } = inputs;
+        if function.sent().is_none() && !task.wanted_blocks().overlaps(task.places) {
+            return Err(Fault::failed(NOT_SPARED));
+        }
         let (store, io) = (self.stores.data()?, self.stores.io.clone());
         let memory = self.budget.writer(false, 1);
         let sink = match function.sent() {
@@ -88,7 +112,7 @@ impl Runner {
                 Sink::Target(Box::new(Consumer::new(lease, 0, Arc::clone(run), Vec::new(), output)))
             }
         };
-        let mut pass = Pass { inputs, sink, frugal, calls: 0, held: None };
+        let mut pass = Pass { inputs, sink, frugal, calls: 0, detour: None, sieve: None };
         if !function.is_single || inputs.task.places.start == 0 {
             match Ranges::of(inputs, self.stores.data()?) {
                 Some(ranges) => {
@@ -96,7 +120,14 @@ impl Runner {
                     // The partial must not show which ranges were computed.
                     pass.calls = 0;
                 }
-                None => inputs.feed(inputs.task.places, &mut pass).await?,
+                None => {
+                    for (places, is_wanted) in inputs.parts() {
+                        if !is_wanted {
+                            pass.begin_sifting().await?;
+                        }
+                        inputs.feed(places, &mut pass).await?;
+                    }
+                }
             }
             // A total of no rows is a row.
             if pass.calls == 0 {
@@ -143,26 +174,64 @@ impl Pass<'_> {
 
     /// The rows of these `places`. None if they are too many, and have been sent on.
     pub async fn hold(&mut self, places: BlockRange) -> Result<Option<Vec<RecordBatch>>, Fault> {
-        self.held = Some(Default::default());
+        self.detour = Some(Detour::Held(Vec::new(), 0));
         self.inputs.feed(places, self).await?;
-        Ok(self.held.take().map(|it| it.0))
+        Ok(if let Some(Detour::Held(rows, _)) = self.detour.take() { Some(rows) } else { None })
+    }
+
+    /// From now on, a stage that summarises sends only the rows of keys that the wanted blocks may have.
+    pub async fn begin_sifting(&mut self) -> Result<(), Fault> {
+        let StageInputs { stage, task, .. } = self.inputs;
+        let (keys, wanted) = (stage.function.keys(), task.wanted.filter(|it| it.has_files && self.inputs.summarises()));
+        let Some(wanted) = wanted.filter(|_| !keys.is_empty() && self.sieve.is_none()) else {
+            return Ok(());
+        };
+        let terms = fingerprint(&(wanted.blocks, self.inputs.files(wanted.blocks)));
+        self.sieve = stage.sieve.lock().clone().filter(|it| it.0 == terms).map(|it| it.1);
+        if self.sieve.is_none() {
+            let calls = self.calls;
+            self.detour = Some(Detour::Sought(Sieve::new(keys.to_vec())));
+            self.inputs.feed(wanted.blocks, self).await?;
+            let Some(Detour::Sought(sieve)) = self.detour.take() else { unreachable!("it stays") };
+            (self.sieve, self.calls) = (Some(Arc::new(sieve.finish())), calls);
+            *stage.sieve.lock() = self.sieve.clone().map(|it| (terms, it));
+        }
+        Ok(())
     }
 
     async fn give(&mut self, rows: RecordBatch) -> Result<(), Fault> {
-        let Some((held, bytes)) = &mut self.held else { return self.send(Some(vec![rows])).await };
+        let (held, bytes) = match &mut self.detour {
+            None => return self.send(Some(vec![rows])).await,
+            Some(Detour::Sought(sieve)) => return sieve.add(&rows),
+            Some(Detour::Held(held, bytes)) => (held, bytes),
+        };
         *bytes += visible_bytes(&rows);
         held.push(unpin(rows)?);
-        let excess = self.held.take_if(|it| it.1 > self.inputs.held_bytes());
-        self.send(excess.map(|it| it.0)).await
+        if *bytes <= self.inputs.held_bytes() {
+            return Ok(());
+        }
+        let excess = std::mem::take(held);
+        self.detour = None;
+        self.send(Some(excess)).await
     }
 
-    /// Writes any `rows` to the partial.
+    /// Writes any `rows` to the partial, but for those that no wanted bundle needs.
     pub async fn send(&mut self, rows: Option<Vec<RecordBatch>>) -> Result<(), Fault> {
         let Sink::Partial(writer) = &mut self.sink else {
             unreachable!("a last stage sends nothing")
         };
-        for rows in rows.into_iter().flatten() {
-            let places = self.inputs.stage.function.places(&rows)?;
+        let (function, wanted) = (&self.inputs.stage.function, self.inputs.task.wanted_blocks());
+        let is_wanted = |place: &u64| (wanted.start..wanted.end).contains(place);
+        for mut rows in rows.into_iter().flatten() {
+            if let Some(sieve) = &self.sieve {
+                rows = sieve.sift(&rows)?;
+            }
+            let mut places = function.places(&rows)?;
+            if function.is_for_jobs && !places.iter().all(is_wanted) {
+                let stay = Vec::from_iter(places.iter().map(is_wanted));
+                rows = filter_record_batch(&rows, &stay.into())?;
+                places.retain(is_wanted);
+            }
             self.inputs.lease.with_store(writer.write(&rows, &places)).await?;
         }
         Ok(())
@@ -170,6 +239,11 @@ impl Pass<'_> {
 
     /// As few as mean the same to the next stage.
     pub async fn merged(&self, rows: Vec<RecordBatch>) -> Result<Vec<RecordBatch>, Fault> {
-        self.inputs.stage.function.merged(rows, self.frugal).await
+        let given = self.inputs.summarises().then(|| rows.clone());
+        match (self.inputs.stage.function.merged(rows, self.frugal).await, given) {
+            // The total of a range can overflow though no running total does.
+            (Err(Fault::Failed(_)), Some(given)) => Ok(given),
+            (merged, _) => merged,
+        }
     }
 }

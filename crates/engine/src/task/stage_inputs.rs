@@ -60,7 +60,25 @@ impl<'a> StageInputs<'a> {
 
     /// Of the rows of one [range](super::ranges).
     pub fn held_bytes(&self) -> usize {
-        self.runner.budget.operators() / 16
+        self.runner.budget.operators() / if self.summarises() { 8 } else { 16 }
+    }
+
+    /// As in [`Stage::summarises`](rebundle_model::stages::Stage::summarises).
+    pub fn summarises(&self) -> bool {
+        self.stage.run.plan.stages[self.task.stage].summarises
+    }
+
+    /// The task's places, and for each part whether all its rows must be sent as they are.
+    pub fn parts(&self) -> Vec<(BlockRange, bool)> {
+        let all = self.task.places;
+        if !self.summarises() {
+            return vec![(all, true)];
+        }
+        let wanted = self.task.wanted_blocks();
+        let [start, end] = [wanted.start, wanted.end].map(|it| it.clamp(all.start, all.end));
+        let parts = [(all.start, start, false), (end, all.end, false), (start, end, true)];
+        let parts = parts.into_iter().filter(|it| it.0 < it.1);
+        parts.map(|(start, end, is_wanted)| (BlockRange { start, end }, is_wanted)).collect()
     }
 
     /// Only a stage that reads sources can be given less than all of the task's `places`.

@@ -1,6 +1,7 @@
 //! A function with stages gives the rows of one query, however its stages are divided among tasks.
 
 mod ranges;
+mod summaries;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use rebundle_columnar::{conform, scan_schema, target_schema};
 use rebundle_model::job::DataFile;
 use rebundle_model::plan::RunPlan;
 use rebundle_model::slot_link::{FootprintQuestion, FromSlot, ToSlot};
-use rebundle_model::stages::{BUCKETS, Cut, Stage, StageTask, make_whole_table};
+use rebundle_model::stages::{BUCKETS, Cut, Stage, StageTask, Wanted, make_whole_table};
 use rebundle_model::worker_link::{Ending, Task};
 use rebundle_model::{BlockRange, BundleId, Epoch, JobId, Problem, Span, TaskId};
 use rebundle_sql::Select;
@@ -34,6 +35,7 @@ struct Chain {
     tasks: u64,
     /// Of the tasks of a stage that is cut by blocks, unless it is the last.
     ends: Vec<u64>,
+    wanted: Option<BlockRange>,
     world: World,
 }
 
@@ -50,7 +52,7 @@ impl Chain {
         let tables =
             ["logs", "txs"].iter().zip(&batches).map(|it| world.table(it.0, it.1, rows / 3));
         let (tables, ends) = (tables.collect(), vec![0, 1000, 4000, 5000]);
-        Self { slot: world.slot(), tables, batches, tasks: 0, ends, world }
+        Self { slot: world.slot(), tables, batches, tasks: 0, ends, wanted: None, world }
     }
 
     fn stages(&mut self, text: &str) -> Result<Vec<Stage>, Problem> {
@@ -79,6 +81,7 @@ impl Chain {
     fn task(&mut self, plan: &RunPlan, made: &[Vec<DataFile>], places: BlockRange) -> Attempt {
         let (stage, bundle) = (made.len(), BundleId::of_block(places.start));
         let partials = plan.stages[stage].inputs.iter().map(|at| made[*at].clone()).collect();
+        let wanted = self.wanted.map(|blocks| Wanted { blocks, has_files: true });
         self.tasks += 1;
         let task = Task {
             id: TaskId { epoch: Epoch(1), serial: self.tasks },
@@ -89,7 +92,7 @@ impl Chain {
             inputs: self.tables.iter().map(|it| it.files.clone()).collect(),
             tables: Vec::new(),
             digests: None,
-            staged: Some(StageTask { stage, places, partials }),
+            staged: Some(StageTask { stage, places, partials, wanted }),
         };
         self.slot.send(ToSlot::Run(task.clone()));
         self.slot.follow(&task, |_, _| {}).remove(0)
@@ -102,7 +105,11 @@ impl Chain {
             let bounds = match stage.cut {
                 Cut::Keys => vec![0, 1, 400, BUCKETS],
                 Cut::Blocks if made.len() + 1 < plan.stages.len() => self.ends.clone(),
-                Cut::Blocks => (0..=BUNDLES).map(|it| it * 1000).collect(),
+                Cut::Blocks => {
+                    let all = BlockRange { start: 0, end: BUNDLES * 1000 };
+                    let BlockRange { start, end } = self.wanted.unwrap_or(all);
+                    (start..=end).step_by(1000).collect()
+                }
             };
             results.clear();
             for (start, end) in bounds.into_iter().tuple_windows() {
@@ -144,11 +151,33 @@ impl Chain {
         let plan = self.submit(text);
         let (ours, made) = self.run(&plan);
         let theirs = self.world.runtime.block_on(self.one_query(&plan));
-        let mut pairs = ours.iter().sorted().zip_longest(theirs.iter().sorted());
-        let differ = pairs.find(|it| it.both().is_none_or(|(a, b)| a != b));
-        assert_eq!(differ, None, "{text}");
+        assert_same(&ours, &theirs, text);
+        if plan.stages.iter().any(|it| it.summarises || it.looks_back) {
+            let ranges = [(0, 3000), (3000, 4000), (4000, 5000)];
+            let parts = ranges.map(|(start, end)| self.run_for(&plan, BlockRange { start, end }));
+            assert_same(&parts.concat(), &theirs, text);
+            if plan.stages[plan.stages.len() - 1].looks_back {
+                let early = self.batches.iter().map(|it| it[..1].to_vec()).collect();
+                let all = std::mem::replace(&mut self.batches, early);
+                assert_same(&parts[0], &self.world.runtime.block_on(self.one_query(&plan)), text);
+                self.batches = all;
+            }
+        }
         made
     }
+
+    fn run_for(&mut self, plan: &RunPlan, wanted: BlockRange) -> Vec<String> {
+        self.wanted = Some(wanted);
+        let (rows, _) = self.run(plan);
+        self.wanted = None;
+        rows
+    }
+}
+
+#[track_caller]
+fn assert_same(ours: &[String], theirs: &[String], text: &str) {
+    let mut pairs = ours.iter().sorted().zip_longest(theirs.iter().sorted());
+    assert_eq!(pairs.find(|it| it.both().is_none_or(|(a, b)| a != b)), None, "{text}");
 }
 
 fn assert_all_right(texts: &str) {

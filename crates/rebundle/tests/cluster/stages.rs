@@ -1,6 +1,7 @@
 //! Runs with stages, and tables with no block column, on a real cluster.
 
 mod lag;
+mod sparing;
 mod unfinished;
 
 use std::collections::BTreeSet;

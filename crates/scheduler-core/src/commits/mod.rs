@@ -51,6 +51,7 @@ impl CatalogLink {
 impl Scheduler {
     pub(crate) fn talk_to_catalog(&mut self) {
         self.seal_restores();
+        self.spare_bundles();
         self.ask_for_looks();
         let queue = &self.catalog.queue;
         let may_hurry = queue.backlog() > 0 && !self.catalog.quota.is_limited(self.now.tick);

@@ -30,6 +30,7 @@ use rebundle_model::project::Seating;
 use rebundle_model::refresh::{
     Amendment, Deferral, Pass, PlanQuestion, RefreshPlan, TablePlan, Work,
 };
+use rebundle_model::stages::NOT_SPARED;
 use rebundle_model::state::{Change, Record};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
@@ -377,7 +378,7 @@ impl Refresh {
     ) -> Result<TableState, Problem> {
         let (mut stuck, before, passes) = (None, starts.runs.len(), work.len());
         for work in work {
-            let pass = match work {
+            let mut pass = match work {
                 Work::Pass(pass) => *pass,
                 Work::Amendment(amendment) => {
                     starts.amendments.push(amendment);
@@ -392,6 +393,10 @@ impl Refresh {
             let subject = hash(&(recipe, read, premise.turn));
             let gave_way = |it: &&Begun| it.subject == subject && it.end == Some(PassEnd::GaveWay);
             let tries = self.runs.iter().filter(gave_way).count();
+            if tries > 0 {
+                // The last try may have found that some rows cannot be kept.
+                pass.same_until = 0;
+            }
             let detail = hash(&(own, &subject, &pass.bundles, premise.rows, tries));
             let run: RunId =
                 format!("{:.100}-{detail}", own.as_str()).parse().expect("it is short");
@@ -517,6 +522,7 @@ impl PassEnd {
         };
         match status.errors.first() {
             _ if status.counts.superseded > 0 => Self::GaveWay,
+            _ if status.errors.iter().any(|it| it.failure.cause == NOT_SPARED) => Self::GaveWay,
             _ if status.state == RunState::Done => {
                 Self::Pass(problem("has left its bundles stale".into()))
             }

@@ -181,6 +181,9 @@ impl PreparedPass {
         let Self { pass, updates, mut rebound, specs, .. } = self;
         // A source may have grown too large to do without.
         refuse_stages(&pass, spec)?;
+        if let Some(staging) = &mut spec.staging {
+            staging.spare(&pass);
+        }
         let mut remaking = pass.remaking.clone();
         (spec.redo, spec.other_digests) = Default::default();
         let functions = [&spec.function].into_iter().chain(updates.iter().map(|it| &it.function));

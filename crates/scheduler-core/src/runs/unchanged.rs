@@ -99,7 +99,7 @@ impl Run {
     }
 
     /// The rows that the job may keep. A later generation follows one that could not.
-    fn held_for(&self, job: &JobId) -> Option<&HeldRows> {
+    pub fn held_for(&self, job: &JobId) -> Option<&HeldRows> {
         let empty = || self.comparison.empty.contains(job.bundle).then_some(&HeldRows::NONE);
         self.comparison.held.get(&job.bundle).or_else(empty).filter(|_| job.generation == 0)
     }

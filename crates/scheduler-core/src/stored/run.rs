@@ -305,11 +305,14 @@ pub struct Staging {
     /// For each stage that has begun, the places of each task. There are none if it was left out, or
     /// its tasks are the run's bundles.
     pub(crate) cuts: Vec<Vec<BlockRange>>,
+    /// Its bundles before this block keep their rows, and are not computed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) spared_until: Option<u64>,
 }
 
 impl Staging {
     pub fn new(stages: Vec<Stage>, read: BlockRange) -> Self {
-        Self { stages, read, cuts: Vec::new() }
+        Self { stages, read, cuts: Vec::new(), spared_until: None }
     }
 
     pub fn makes_whole_table(&self) -> bool {

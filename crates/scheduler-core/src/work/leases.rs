@@ -58,9 +58,8 @@ impl Scheduler {
     ) -> (Vec<TableId>, Vec<Vec<SourceFile>>) {
         let inputs =
             |job: &JobId| self.runs[&job.run].inputs.as_ref().expect("its run has started");
-        if let Some(StageTask { stage, places, .. }) = staged {
-            let files = inputs(&jobs[0]).scanned(*stage, *places);
-            return (Vec::new(), files.map(|it| it.cloned().collect()).collect());
+        if let Some(task) = staged {
+            return (Vec::new(), inputs(&jobs[0]).of_stage(task));
         } else if let [job] = jobs {
             return (Vec::new(), inputs(job).files(job.bundle));
         }

@@ -24,6 +24,7 @@ mod results;
 mod scan;
 mod sharing;
 mod sources;
+mod sparing;
 mod stage_cuts;
 mod stages;
 mod stragglers;

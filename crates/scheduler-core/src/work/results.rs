@@ -50,7 +50,7 @@ impl Scheduler {
         self.tell(worker, ToWorker::Ack { attempt, start });
     }
 
-    fn judge(&mut self, result: SpanResult) {
+    pub(super) fn judge(&mut self, result: SpanResult) {
         let SpanResult {
             attempt: AttemptId { task, job: id },
             span,

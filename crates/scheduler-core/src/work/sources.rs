@@ -7,7 +7,7 @@ use itertools::Itertools;
 use rebundle_model::plan::Splitting;
 use rebundle_model::refresh::Mandate;
 use rebundle_model::replay::Mended;
-use rebundle_model::stages::{BUCKETS, Stage};
+use rebundle_model::stages::{BUCKETS, Stage, StageTask};
 use rebundle_model::table::{Listing, SourceFile, TableVersion, WholeInput};
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, Span, TableId};
 
@@ -188,6 +188,15 @@ impl Inputs {
     ) -> impl Iterator<Item = impl Iterator<Item = &SourceFile>> {
         let both = self.sources.iter().zip(&self.scans[stage]);
         both.map(move |(source, is_scanned)| source.files_in(blocks).take_while(|_| *is_scanned))
+    }
+
+    /// Those of a task's places, and of any wanted blocks that it may read too.
+    pub fn of_stage(&self, task: &StageTask) -> Vec<Vec<SourceFile>> {
+        let wanted = task.wanted.filter(|it| it.has_files).map_or(task.places, |it| it.blocks);
+        let (first, second) = (wanted.min(task.places), wanted.max(task.places));
+        let both = self.scanned(task.stage, first).zip(self.scanned(task.stage, second));
+        both.map(|(a, b)| a.chain(b.filter(|it| !it.blocks.overlaps(first))).cloned().collect())
+            .collect()
     }
 
     /// They go to a worker once, with the run's plan.

@@ -30,6 +30,7 @@ impl Run {
     /// Whether it is the turn of this job's stage.
     pub fn is_due(&self, job: BundleId) -> bool {
         self.staging().is_none_or(|it| self.open_stage == Some(it.stage_of(job)))
+            && !self.to_spare.contains(job)
     }
 
     /// The jobs of the stage whose turn it is.
@@ -37,7 +38,7 @@ impl Run {
         match (self.staging(), self.open_stage) {
             (Some(_), None) => BundleSet::default(),
             (Some(it), Some(stage)) if stage < it.last() => it.jobs(stage).collect(),
-            (Some(_) | None, _) => self.spec.bundles.clone(),
+            (Some(_) | None, _) => self.spec.bundles.difference(&self.to_spare),
         }
     }
 
@@ -81,7 +82,7 @@ impl Run {
             files.filter(|it| all || it.blocks.overlaps(places)).cloned().collect()
         };
         let partials = staging.stages[stage].inputs.iter().map(files).collect();
-        Some(StageTask { stage, places, partials })
+        Some(StageTask { stage, places, partials, wanted: self.wanted_by(staging, stage, places) })
     }
 
     /// Where the tasks of a whole table's one job end.
@@ -106,7 +107,7 @@ impl Run {
                     );
                     return Err(Failure { cause, detail: None });
                 }
-                let reads = partials.len() as u64 * self.counts.total;
+                let reads = partials.len() as u64 * (self.counts.total - self.spared(staging).len());
                 if number == staging.last() || stage.gathers && reads <= UNGATHERED_READS {
                     return Ok(Vec::new());
                 }
@@ -169,6 +170,7 @@ impl Scheduler {
         };
         if run.staging().is_some_and(|it| run.unfinished_stage(it) == stage) {
             run.open_stage = Some(stage);
+            run.begin_sparing(stage);
             run.record.forget_costs();
             self.change_scan(id);
         }

@@ -210,8 +210,14 @@ impl Game<'_> {
                 .all(|it| scene.versions[0][it].get(*bundle) != self.imports[it].get(*bundle))
         };
         for (name, bundle) in iproduct!(extended, (0..BUNDLES).filter(is_new).collect_vec()) {
-            let rows = |it: &Model| it.rows(&self.imports, name, bundle).unwrap_or_default();
-            let is_right = scene.models.iter().any(|it| *self.rows(name, bundle) == rows(it));
+            // What it reads whole may have changed since it got its own blocks. That waits for the rerun.
+            let has_them = |then: &&Imports| {
+                IMPORTS.iter().all(|it| then[it].get(bundle) == self.imports[it].get(bundle))
+            };
+            let is_right =
+                iproduct!(&scene.models, scene.versions.iter().filter(has_them)).any(|(it, then)| {
+                    *self.rows(name, bundle) == it.rows(then, name, bundle).unwrap_or_default()
+                });
             assert!(is_right, "bundle {bundle} of {name} lacks its new blocks");
             self.count(name != scene.table, "new blocks beside a rerun of another table");
             self.count(scene.has_forked, "a reorg beside a rerun");

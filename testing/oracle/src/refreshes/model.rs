@@ -102,7 +102,14 @@ impl Model {
                     .extend(export.blocks.start.div_ceil(BUNDLE_BLOCKS) as usize..BUNDLES);
             }
             Step::Resume(id) => {
-                self.runs.iter_mut().find(|it| it.id == id.to_string()).unwrap().reach(outcome);
+                let place = self.place(&id.to_string());
+                let (run, later) = self.runs[place..].split_first_mut().unwrap();
+                run.reach(outcome);
+                // Where no later command has been, it has ceded the bundle to a refresh, and stands.
+                let is_ceded = |bundle| {
+                    later.iter().all(|it| it.table != run.table || !it.wrote.contains(bundle))
+                };
+                run.has_committed |= outcome.superseded.iter().any(is_ceded);
             }
             Step::Rollback { id, of } => {
                 self.add(id, self.run(of).table, Work::Undo(vec![of.to_string()]), outcome);
@@ -396,6 +403,6 @@ impl Run {
     fn reach(&mut self, Outcome { end, bundles, committed, superseded, .. }: &Outcome) {
         self.bundles.clone_from(bundles);
         self.wrote = if *end == End::Done { bundles.clone() } else { committed | superseded };
-        self.has_committed = !committed.is_empty();
+        self.has_committed |= !committed.is_empty();
     }
 }

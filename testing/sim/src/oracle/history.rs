@@ -71,10 +71,12 @@ impl Oracle {
     fn flaw(&self, table: TableId, content: &JobId) -> Option<String> {
         let (bundle, behind) = (content.bundle, self.behind(content).collect_vec());
         let claims = self.claims(table, bundle).into_iter();
-        // A refresh has no place in the order, but may make a bundle that no user's run has.
-        let first = self.history(table, bundle).first().map(|it| &it.by);
-        let is_refresh = |it: &&JobId| self.runs[&it.run].open.remaking().is_some();
-        let claims = claims.filter(|it| !is_refresh(it)).chain(first.filter(is_refresh));
+        // A refresh may make a bundle that no user's run has. Its rows then have their recipe's place.
+        let is_refresh = |it: &JobId| self.runs[&it.run].open.remaking().is_some();
+        let first = self.history(table, bundle).first().filter(|it| is_refresh(&it.by));
+        let is_older = |job: &JobId| first.is_some_and(|it| self.runs[&job.run].opened.seq < it.seq);
+        let claims = claims.filter(|it| !is_refresh(it) && !is_older(it));
+        let claims = claims.chain(first.map(|it| &it.by));
         let replay = claims.take_while_inclusive(|it| self.runs[&it.run].updates().is_some());
         // One function over one table writes rows of one kind, whichever run it was.
         let kind = |job: &JobId| {

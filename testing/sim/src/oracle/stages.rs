@@ -51,7 +51,7 @@ impl Oracle {
 
     /// Whether or not its scheduler is deposed, since the result may reach the successor.
     pub(super) fn check_stage(&mut self, task: &Task, durable: Option<&Records>) -> Verdict {
-        let Some(StageTask { stage, places, partials }) = &task.staged else { return Ok(()) };
+        let Some(StageTask { stage, places, partials, .. }) = &task.staged else { return Ok(()) };
         let (job, run) = (&task.jobs[0], &self.runs[&task.jobs[0].run]);
         ensure!(task.jobs.len() == 1, Promise::Stages, "{job} shares a task");
         if job.bundle.as_partial().is_some() {

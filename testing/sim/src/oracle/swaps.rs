@@ -68,8 +68,10 @@ impl Oracle {
         write.runs.into_iter().try_for_each(|(id, run)| self.note_open(id, run))?;
         self.note_rows_at_stake();
 
-        // Within one write, the only order of swaps that could be right is that of their runs.
-        write.jobs.sort_by_key(|(id, _)| self.runs.get(&id.run).map(|run| run.opened.seq));
+        // Within one write, the only order of swaps that could be right is that of their runs. A refresh's come
+        // first, since it swaps only what its plan saw.
+        let place = |run: &Run| (run.open.remaking().is_none(), run.opened.seq);
+        write.jobs.sort_by_key(|(id, _)| self.runs.get(&id.run).map(place));
         let mut touched: BTreeSet<_> = write.partitions.keys().copied().collect();
         let settled = write.jobs.iter().filter(|(id, job)| {
             // An undo yields a bundle that a newer run has written, which settles it too.

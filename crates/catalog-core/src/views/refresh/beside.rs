@@ -188,7 +188,7 @@ impl Company {
                 || recipes.chosen.iter().any(|it| it.0.recipe.contains(&run));
             if can_move_rows(recipe) {
                 Some(MOVING)
-            } else if !recipe.gone.is_empty() || !recipe.left_behind.is_empty() {
+            } else if !recipe.left_behind.is_empty() {
                 Some(REMOVAL)
             } else if claimed.is_empty()
                 || asked.is_none_or(|it| !it.difference(&claimed).is_empty())

@@ -6,6 +6,7 @@ use itertools::Itertools;
 use rebundle_model::catalog_link::RowCount;
 use rebundle_model::checks::Checks;
 use rebundle_model::ends::Ends;
+use rebundle_model::plan::Language;
 use rebundle_model::refresh::{
     Amendment, Choice, Pass, PassStep, PlanQuestion, Premise, Remaking, RemakingStep, Removal, Work,
 };
@@ -17,9 +18,10 @@ use super::assess::Assessment;
 use super::beside::Company;
 use super::graph::Node;
 use crate::guards::checks;
+use crate::lineage::applied;
 use crate::lineage::half_rewritten::moved::can_move_rows;
-use crate::lineage::recipes::Unknown;
-use crate::lineage::stale::only_for_meaning;
+use crate::lineage::recipes::{Unknown, onwards};
+use crate::lineage::stale::{Sources, only_for_meaning};
 use crate::state::marks::Input;
 use crate::state::records::TableKind;
 use crate::state::thresholds::lowered;
@@ -218,6 +220,11 @@ impl Planner<'_> {
         let pending =
             checks::pending(self.records, &self.node.history, &unfinished.copied().collect_vec())?;
         let checks = checks.and(&pending);
+        // Each bundle's hashes must differ from all others'.
+        let same_until = match (recipe, checks.hash_keys(&target.block_column).next()) {
+            (&[run], None) => self.same_until(run, &bundles)?,
+            _ => 0,
+        };
         let Ends { arms, spans, .. } = self.ends[recipe].clone();
         Ok(Work::Pass(Box::new(Pass {
             target,
@@ -230,7 +237,35 @@ impl Planner<'_> {
             steps,
             remaking,
             beside: self.company.runs.keys().cloned().collect(),
+            same_until,
         })))
+    }
+
+    /// As in [`Pass::same_until`], for a `run` that reads its sources whole.
+    fn same_until(&self, run: RunSeq, bundles: &BundleSet) -> Result<u64> {
+        let Node { history, bases, .. } = self.node;
+        if !can_move_rows(history.recipe(run)) {
+            return Ok(0);
+        }
+        let pinned = self.imports.values().map(|it| (it.id, it.version)).collect();
+        let (mut sources, planned) = (Sources::at(self.records, pinned), self.tables(run).collect_vec());
+        let (own, mut same) = (bases.bundles(bundles, |basis| basis == [run]), BundleSet::default());
+        for made in applied::of(self.records, history, bases)?.iter().filter(|it| it.run == run) {
+            let is_planned = |read: &Input| {
+                planned.iter().any(|it| (&it.name, it.id) == (&read.name, read.id))
+            };
+            if made.clock().is_none()
+                && made.recipe.may_read_clock.or(history.recipe(run).may_read_clock) != Some(true)
+                && made.recipe.meaning == Language::Sql.meaning()
+                && can_move_rows(&made.recipe)
+                && made.recipe.tables().all(is_planned)
+            {
+                let mut changes = made.recipe.tables().map(|it| sources.first_change(it));
+                let first = changes.fold_ok(u64::MAX, u64::min)?;
+                same = same.union(&made.bundles.intersection(&own).difference(&onwards(first)));
+            }
+        }
+        Ok(bundles.difference(&same).ranges().first().map_or(u64::MAX, |it| it.start))
     }
 
     /// What a run's function is to read, under the names that it has for them.

@@ -8,7 +8,7 @@ use datafusion::common::{internal_err, not_impl_err};
 use datafusion::error::Result;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{
-    Expr, FetchType, Limit, LogicalPlan, LogicalPlanBuilder, SkipType, Sort, Subquery,
+    Expr, FetchType, Limit, LogicalPlan, LogicalPlanBuilder, SkipType, Sort, Subquery, ident,
 };
 use itertools::Itertools;
 use rebundle_model::table::TablePin;
@@ -28,6 +28,10 @@ pub struct Cutter<'a> {
     pub stages: Vec<StagePlan>,
     /// For some stages, a plan on a scan of their own rows that gives fewer, which mean the same.
     pub merges: BTreeMap<usize, LogicalPlan>,
+    /// The stages that send the summaries of a [carry](super::carry)'s bundles, with any merge of those.
+    pub summaries: BTreeMap<usize, Option<LogicalPlan>>,
+    /// So many of the stages bring a bundle only what its own or earlier blocks have.
+    pub looking_back: usize,
     /// Whether a group, a window or a limit has needed rows of several bundles.
     pub regroups: bool,
     names: usize,
@@ -40,6 +44,8 @@ pub struct Fragment {
     pub spread: Spread,
     /// See [`StagePlan::piecewise`].
     pub piecewise: usize,
+    /// The same rows, without the columns that carried windows have added.
+    pub beneath: Option<Arc<LogicalPlan>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,7 +77,7 @@ pub fn is_within_bundles(plan: &LogicalPlan) -> bool {
 
 impl Fragment {
     pub fn new(plan: LogicalPlan, spread: Spread) -> Self {
-        Self { plan, spread, piecewise: 0 }
+        Self { plan, spread, piecewise: 0, beneath: None }
     }
 
     /// Adds one node, which is right on any pieces of the rows, given what a later stage does.
@@ -92,7 +98,13 @@ impl Fragment {
             LogicalPlan::Unnest(_) => None,
             _ => Some(at),
         });
-        Ok(Self::new(plan, spread))
+        let beneath = self.beneath.filter(|beneath| {
+            let LogicalPlan::Projection(it) = &plan else { return false };
+            it.expr.iter().zip(it.schema.columns()).all(|(expr, name)| {
+                !beneath.schema().has_column(&name) || expr.clone().unalias() == Expr::Column(name)
+            })
+        });
+        Ok(Self { beneath, ..Self::new(plan, spread) })
     }
 
     /// As [`Self::then`], for a node of the query.
@@ -136,6 +148,8 @@ impl<'a> Cutter<'a> {
             session,
             stages: Vec::new(),
             merges: BTreeMap::new(),
+            summaries: BTreeMap::new(),
+            looking_back: 0,
             regroups: false,
             names: 0,
         }
@@ -145,6 +159,12 @@ impl<'a> Cutter<'a> {
     pub fn named(&mut self, expr: Expr) -> Expr {
         self.names += 1;
         expr.unalias().alias(format!("#s{}", self.names))
+    }
+
+    /// Gives the column that `expr` will be among these `outputs`.
+    pub fn add(&mut self, outputs: &mut Vec<Expr>, expr: Expr) -> Expr {
+        outputs.push(self.named(expr));
+        ident(format!("#s{}", self.names))
     }
 
     /// Cuts a whole query, whose output has its `block` in this column, if in any.

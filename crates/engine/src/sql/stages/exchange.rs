@@ -28,6 +28,8 @@ pub struct StagePlan {
     pub is_single: bool,
     /// None for the last stage.
     pub placing: Option<Placing>,
+    /// Its rows go to the jobs of their own bundles, and nowhere else.
+    pub is_for_jobs: bool,
 }
 
 impl Cutter<'_> {
@@ -135,7 +137,7 @@ impl Cutter<'_> {
     }
 
     pub fn stage(&self, rows: Fragment, placing: Option<Placing>) -> StagePlan {
-        let Fragment { plan, spread, piecewise } = rows;
+        let Fragment { plan, spread, piecewise, .. } = rows;
         let mut scanned = Vec::new();
         any_node(&plan, |node| {
             if let LogicalPlan::TableScan(scan) = node {
@@ -153,9 +155,11 @@ impl Cutter<'_> {
             inputs: scanned.iter().filter_map(|at| at.checked_sub(self.sources.len())).collect(),
             gathers: false,
             broadcasts: false,
+            summarises: false,
+            looks_back: false,
         };
         let is_single = matches!(spread, Spread::Single | Spread::Everywhere);
-        StagePlan { stage, plan, piecewise, is_single, placing }
+        StagePlan { stage, plan, piecewise, is_single, placing, is_for_jobs: false }
     }
 }
 

@@ -48,6 +48,8 @@ pub struct StageFunction {
     pub is_single: bool,
     /// It sends on rows that follow from its tables alone, range by range.
     pub may_be_kept: bool,
+    /// Its rows go to the jobs of their own bundles, and nowhere else.
+    pub is_for_jobs: bool,
     merge: Option<Executor>,
     /// The columns of each stage that it reads.
     received: Vec<SchemaRef>,
@@ -89,7 +91,7 @@ impl<'a> Staged<'a> {
 
     /// Also computes what this stage needs of the tables that it reads whole.
     pub async fn load(&self, at: usize) -> Result<StageFunction, Problem> {
-        let StagePlan { stage, plan, piecewise, is_single, placing } = &self.stages[at];
+        let StagePlan { stage, plan, piecewise, is_single, placing, is_for_jobs } = &self.stages[at];
         let Planned { session, schemas, .. } = &self.planned;
         let (bound, given) =
             (self.whole.bind(plan.clone(), session, *is_single).await?, stage.inputs.len());
@@ -123,7 +125,7 @@ impl<'a> Staged<'a> {
             && given == 0
             && !self.planned.reads_clock
             // A stamp is added after any total.
-            && (!self.planned.calls_clock || self.merges.contains_key(&at))
+            && (!self.planned.calls_clock || self.merges.contains_key(&at) || stage.summarises)
             && !any_node(plan, is_unsteady);
         let mut merge = None;
         if let Some(plan) = self.merges.get(&at).filter(|_| may_be_kept) {
@@ -139,6 +141,7 @@ impl<'a> Staged<'a> {
             splitting,
             is_single: *is_single,
             may_be_kept,
+            is_for_jobs: *is_for_jobs,
             merge,
             received,
             placings: stage
@@ -188,6 +191,11 @@ impl StageFunction {
     /// Of each of such rows.
     pub fn places(&self, rows: &RecordBatch) -> Result<Vec<u64>, Fault> {
         self.sent.as_ref().expect("the last stage places nothing").0.places(rows)
+    }
+
+    /// The columns by whose hash it places its rows.
+    pub fn keys(&self) -> &[usize] {
+        if let Some((Placing::Hash(keys), _)) = &self.sent { keys } else { &[] }
     }
 
     /// Such `rows`, with the states of equal groups merged if it sends any.

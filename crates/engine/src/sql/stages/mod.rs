@@ -16,6 +16,7 @@ mod guards;
 mod joins;
 mod phase;
 mod placing;
+mod wanted;
 mod windows;
 
 use std::collections::BTreeMap;
@@ -69,6 +70,7 @@ pub fn cut(
              for a table without blocks; or pass `--per-bundle` if each bundle by itself is meant",
         ));
     }
+    cutter.note_uses(any_node(plan, windows::is_drawn));
     Ok((cutter.stages, cutter.merges))
 }
 

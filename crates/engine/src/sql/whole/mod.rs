@@ -48,6 +48,7 @@ use rebundle_model::{Problem, ProblemKind, TableName};
 use rebundle_sql::{Table, any_node, problem};
 
 use self::footprints::Candidates;
+pub use self::bloom::Bloom;
 pub use self::footprints::{reads_a_bundle, with_inputs};
 use self::joins::LookupJoin;
 pub use self::listed::Listed;

@@ -20,14 +20,14 @@ fn file(bundle: i64, seed: u64) -> RecordBatch {
 }
 
 impl Chain {
-    fn of_bundles() -> Self {
+    pub(super) fn of_bundles() -> Self {
         let (world, files) = (World::new(), (0..FIRST).map(|it| file(it, 0)).collect_vec());
         let tables = vec![world.table("logs", &files, ROWS as usize)];
         let (batches, ends) = (vec![files], vec![0, 32_000]);
-        Self { slot: world.slot(), tables, batches, tasks: 0, ends, world }
+        Self { slot: world.slot(), tables, batches, tasks: 0, ends, wanted: None, world }
     }
 
-    fn put(&mut self, bundle: i64, seed: u64) {
+    pub(super) fn put(&mut self, bundle: i64, seed: u64) {
         let (name, new) = (format!("other_{bundle}_{seed}"), file(bundle, seed));
         let stored = self.world.table(&name, std::slice::from_ref(&new), ROWS as usize).files;
         let old = bundle as usize..self.batches[0].len().min(bundle as usize + 1);
@@ -49,7 +49,7 @@ impl Chain {
     }
 
     /// Damages every other kept range, and deletes the rest.
-    fn spoil(&self) {
+    pub(super) fn spoil(&self) {
         self.world.runtime.block_on(async {
             let store = &self.world.store;
             let mut all: Vec<_> = store.list(None).try_collect().await.unwrap();
