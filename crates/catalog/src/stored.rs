@@ -4,6 +4,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
 
 use futures::TryFutureExt;
 use futures::future::try_join_all;
@@ -15,6 +17,9 @@ use rebundle_model::state::Record;
 use rebundle_node::{Snapshot, State};
 use tokio::runtime::Handle;
 use tokio::task::JoinError;
+
+/// The threads of one question about many tables. Each waits for a dozen reads of a table, one after another.
+const READERS: usize = 64;
 
 pub enum Stored {
     /// Whatever is durable at each read. That suffices for the only writer, who knows the rest.
@@ -61,6 +66,21 @@ impl Records for Stored {
                 Self::At(snapshot) => snapshot.scan_range(range, limit).await?,
             })
         })
+    }
+
+    fn fan_out(&self, count: usize, read: &(dyn Fn(&dyn Records, usize) + Sync)) {
+        let (runtime, next) = (Handle::current(), AtomicUsize::new(0));
+        let work = || {
+            let _entered = runtime.enter();
+            let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+            numbers.take_while(|it| *it < count).for_each(|it| read(self, it));
+        };
+        thread::scope(|scope| {
+            // If no thread can be had, this one does it all.
+            (1..count.min(READERS))
+                .for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, work)));
+            work();
+        });
     }
 
     fn damaged(&self, evidence: String) -> Problem {

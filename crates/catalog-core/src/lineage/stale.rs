@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::sync::{Arc, Mutex};
 
 use itertools::iproduct;
 use rebundle_model::api::undo::Stale;
@@ -350,7 +351,7 @@ pub(crate) struct Sources<'a> {
     records: &'a dyn Records,
     /// Imports to take at these versions instead.
     pinned: BTreeMap<TableId, TableVersion>,
-    digests: Digests,
+    digests: Arc<Mutex<Digests>>,
     tables: BTreeMap<(TableName, TableId), Option<Table>>,
     marks: BTreeMap<TableId, MarkMap>,
     kept_from: BTreeMap<TableId, u64>,
@@ -364,6 +365,11 @@ impl<'a> Sources<'a> {
     pub fn at(records: &'a dyn Records, pinned: BTreeMap<TableId, TableVersion>) -> Self {
         let (digests, tables, marks, kept_from) = Default::default();
         Self { records, pinned, digests, tables, marks, kept_from }
+    }
+
+    /// For one of several that read at once.
+    pub fn sharing(self, digests: &Arc<Mutex<Digests>>) -> Self {
+        Self { digests: Arc::clone(digests), ..self }
     }
 
     pub fn table(&mut self, input: &Input) -> Result<Option<Table>> {
@@ -400,7 +406,8 @@ impl<'a> Sources<'a> {
     /// Where the first bundle begins that differs from what was read whole. A lookup is one bundle.
     pub fn first_change(&mut self, input: &Input) -> Result<u64> {
         let Some(now) = self.table(input)?.filter(|it| it.id == input.id) else { return Ok(0) };
-        let [then, has] = [&input.marks.map(), &inputs::marks(self.records, &now)?].map(marks::bundles_of);
+        let [then, has] =
+            [&input.marks.map(), &inputs::marks(self.records, &now)?].map(marks::bundles_of);
         let (bundles, input) = (then.union(&has), input.clone());
         let changed = self.changed(&Dependence { bundles, input, is_whole: false }, &now)?;
         let first = changed.ranges().first().map(|it| it.start);
@@ -424,12 +431,13 @@ impl<'a> Sources<'a> {
         }
         let then = &input.marks.map();
         let both = [(input.id, then), (now.id, &*present)];
+        let mut digests = self.digests.lock().expect("no other reader has panicked");
         if !is_whole {
-            return Ok(suspect.difference(&self.digests.same(self.records, both, &suspect)?));
+            return Ok(suspect.difference(&digests.same(self.records, both, &suspect)?));
         }
         let read = marks::bundles_of(then);
         let is_same = read == marks::bundles_of(present)
-            && read == self.digests.same(self.records, both, &read)?;
+            && read == digests.same(self.records, both, &read)?;
         Ok(if is_same { BundleSet::default() } else { suspect })
     }
 }

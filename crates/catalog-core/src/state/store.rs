@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use rebundle_model::Problem;
 use rebundle_model::state::Record;
@@ -27,6 +28,9 @@ pub trait Records {
         panic!("the catalog's state is damaged: {evidence}")
     }
 
+    /// May call `read` with these records for the numbers below `count`, several at once. See [`at_once`].
+    fn fan_out(&self, _count: usize, _read: &(dyn Fn(&dyn Records, usize) + Sync)) {}
+
     /// Only the loop's own view has them. On any other, a long read is made at once.
     fn long_reads(&self) -> Option<&LongReads> {
         None
@@ -36,6 +40,18 @@ pub trait Records {
     fn open_pages(&self) -> Option<&OpenPages> {
         None
     }
+}
+
+/// Reads something for each of many `items`, as at one moment. With a distant store, their waits overlap.
+pub(crate) fn at_once<T: Sync, U: Send + Sync>(
+    records: &dyn Records,
+    items: &[T],
+    read: impl Fn(&dyn Records, &T) -> Result<U> + Sync,
+) -> Result<Vec<U>> {
+    let found = Vec::from_iter(items.iter().map(|_| OnceLock::new()));
+    records.fan_out(items.len(), &|records, at| drop(found[at].set(read(records, &items[at]))));
+    let each = found.into_iter().zip(items);
+    each.map(|(found, item)| found.into_inner().unwrap_or_else(|| read(records, item))).collect()
 }
 
 impl Records for BTreeMap<String, Vec<u8>> {

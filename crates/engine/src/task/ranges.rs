@@ -124,9 +124,9 @@ impl<'a> Ranges<'a> {
         &self,
         ranges: Vec<BlockRange>,
     ) -> impl Stream<Item = (BlockRange, Option<Rows>)> + use<> {
-        let each = ranges
-            .into_iter()
-            .map(|it| (it, (self.rows(it) >= LEAST_ROWS && !self.only_keeps).then(|| self.sealed(it))));
+        let each = ranges.into_iter().map(|it| {
+            (it, (self.rows(it) >= LEAST_ROWS && !self.only_keeps).then(|| self.sealed(it)))
+        });
         let (io, lease) = (self.inputs.io(), Arc::clone(self.inputs.lease));
         let get = move |(range, sealed): (BlockRange, Option<Sealed>)| {
             let lease = Arc::clone(&lease);
@@ -162,9 +162,14 @@ impl<'a> Ranges<'a> {
     }
 
     /// Likewise. It keeps them if that pays.
-    async fn make(&mut self, range: BlockRange, pass: &mut Pass<'_>) -> Result<Option<Rows>, Fault> {
+    async fn make(
+        &mut self,
+        range: BlockRange,
+        pass: &mut Pass<'_>,
+    ) -> Result<Option<Rows>, Fault> {
         let (input, is_leaf) = (self.rows(range), self.is_leaf(range));
-        let rows = if is_leaf { pass.hold(range).await? } else { self.of_parts(range, pass).await? };
+        let rows =
+            if is_leaf { pass.hold(range).await? } else { self.of_parts(range, pass).await? };
         if is_leaf && self.only_keeps {
             pass.send(rows.clone()).await?;
         }

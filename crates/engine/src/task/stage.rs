@@ -182,7 +182,10 @@ impl Pass<'_> {
     /// From now on, a stage that summarises sends only the rows of keys that the wanted blocks may have.
     pub async fn begin_sifting(&mut self) -> Result<(), Fault> {
         let StageInputs { stage, task, .. } = self.inputs;
-        let (keys, wanted) = (stage.function.keys(), task.wanted.filter(|it| it.has_files && self.inputs.summarises()));
+        let (keys, wanted) = (
+            stage.function.keys(),
+            task.wanted.filter(|it| it.has_files && self.inputs.summarises()),
+        );
         let Some(wanted) = wanted.filter(|_| !keys.is_empty() && self.sieve.is_none()) else {
             return Ok(());
         };

@@ -46,7 +46,11 @@ impl Run {
 
     /// Whether the job is not sealed, though its results tile its input.
     pub fn is_tiled(&self, bundle: BundleId) -> bool {
-        let job = self.jobs[&bundle].working().filter(|_| bundle.as_partial().is_none());
+        let job = self
+            .jobs
+            .get(&bundle)
+            .and_then(|it| it.working())
+            .filter(|_| bundle.as_partial().is_none());
         let both = job.zip(self.inputs.as_ref());
         both.is_some_and(|(job, inputs)| job.is_tiled(inputs.extent(bundle, job.by_blocks)))
     }

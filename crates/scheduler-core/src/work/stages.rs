@@ -107,7 +107,8 @@ impl Run {
                     );
                     return Err(Failure { cause, detail: None });
                 }
-                let reads = partials.len() as u64 * (self.counts.total - self.spared(staging).len());
+                let reads =
+                    partials.len() as u64 * (self.counts.total - self.spared(staging).len());
                 if number == staging.last() || stage.gathers && reads <= UNGATHERED_READS {
                     return Ok(Vec::new());
                 }

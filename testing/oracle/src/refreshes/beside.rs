@@ -214,10 +214,11 @@ impl Game<'_> {
             let has_them = |then: &&Imports| {
                 IMPORTS.iter().all(|it| then[it].get(bundle) == self.imports[it].get(bundle))
             };
-            let is_right =
-                iproduct!(&scene.models, scene.versions.iter().filter(has_them)).any(|(it, then)| {
+            let is_right = iproduct!(&scene.models, scene.versions.iter().filter(has_them)).any(
+                |(it, then)| {
                     *self.rows(name, bundle) == it.rows(then, name, bundle).unwrap_or_default()
-                });
+                },
+            );
             assert!(is_right, "bundle {bundle} of {name} lacks its new blocks");
             self.count(name != scene.table, "new blocks beside a rerun of another table");
             self.count(scene.has_forked, "a reorg beside a rerun");

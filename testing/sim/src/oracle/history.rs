@@ -74,7 +74,8 @@ impl Oracle {
         // A refresh may make a bundle that no user's run has. Its rows then have their recipe's place.
         let is_refresh = |it: &JobId| self.runs[&it.run].open.remaking().is_some();
         let first = self.history(table, bundle).first().filter(|it| is_refresh(&it.by));
-        let is_older = |job: &JobId| first.is_some_and(|it| self.runs[&job.run].opened.seq < it.seq);
+        let is_older =
+            |job: &JobId| first.is_some_and(|it| self.runs[&job.run].opened.seq < it.seq);
         let claims = claims.filter(|it| !is_refresh(it) && !is_older(it));
         let claims = claims.chain(first.map(|it| &it.by));
         let replay = claims.take_while_inclusive(|it| self.runs[&it.run].updates().is_some());

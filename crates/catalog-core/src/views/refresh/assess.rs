@@ -1,7 +1,7 @@
 //! A bundle is stale unless the records show that it has its recipe's rows, on the pinned imports.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::sync::{Arc, Mutex};
 
 use itertools::Itertools;
 use rebundle_model::ends::Ends;
@@ -17,23 +17,24 @@ use crate::lineage::applied::{self, Applied};
 use crate::lineage::arms::Shortening;
 use crate::lineage::ends::{Source, Target, Union, pruned};
 use crate::lineage::recipes::{Unknown, onwards};
+use crate::lineage::same_rows::Digests;
 use crate::lineage::stale::{Causes, Sources};
 use crate::lineage::{arms, coverage, inputs, stale};
 use crate::state::ancestry::unite;
 use crate::state::retractions::Retractions;
+use crate::state::store::at_once;
 use crate::state::writers::Recipe;
 use crate::{Records, Result};
 
 pub(super) struct Assessor<'a> {
-    records: &'a dyn Records,
     question: &'a PlanQuestion,
     /// The bundles in which any of the imports has had a retraction.
     retracted: BundleSet,
     pub imports: Imports,
-    sources: Sources<'a>,
+    digests: Arc<Mutex<Digests>>,
     held: BTreeMap<TableId, Vec<Applied>>,
     /// Imports too.
-    assessed: BTreeMap<TableId, Rc<Assessment>>,
+    pub assessed: BTreeMap<TableId, Assessment>,
 }
 
 #[derive(Default)]
@@ -62,30 +63,41 @@ pub(super) struct Assessment {
 }
 
 impl<'a> Assessor<'a> {
-    pub fn new(
-        records: &'a dyn Records,
-        graph: &Graph,
-        question: &'a PlanQuestion,
-    ) -> Result<Self> {
-        let mut held = BTreeMap::new();
-        for Node { table, history, bases, .. } in &graph.nodes {
-            held.insert(table.id, applied::of(records, history, bases)?);
-        }
+    /// It assesses every table of the `graph`, and those of one level at once.
+    pub fn new(records: &dyn Records, graph: &Graph, question: &'a PlanQuestion) -> Result<Self> {
+        let held = BTreeMap::from_iter(at_once(records, &graph.nodes, |records, it| {
+            Ok((it.table.id, applied::of(records, &it.history, &it.bases)?))
+        })?);
         let imports = pin(records, graph, question, held.values().flatten())?;
         let (mut assessed, mut retracted) = (BTreeMap::new(), BundleSet::default());
         for pin in imports.values() {
             retracted = retracted.union(&Retractions::load(records, pin.id)?.bundles());
             let blocks = coverage::recorded(records, pin.id, pin.version)?.blocks;
-            assessed.insert(pin.id, Rc::new(Assessment { blocks, ..Assessment::default() }));
+            assessed.insert(pin.id, Assessment { blocks, ..Assessment::default() });
         }
-        let sources =
-            Sources::at(records, imports.values().map(|it| (it.id, it.version)).collect());
-        Ok(Self { records, question, retracted, imports, sources, held, assessed })
+        let mut all =
+            Self { question, retracted, imports, digests: Arc::default(), held, assessed };
+        let mut left = &graph.nodes[..];
+        while !left.is_empty() {
+            let is_ready = |it: &&Node| it.inputs().all(|it| all.assessed.contains_key(&it.id));
+            let level;
+            (level, left) = left.split_at(left.iter().take_while(is_ready).count().max(1));
+            let found =
+                at_once(records, level, |records, it| Ok((it.table.id, all.assess(records, it)?)))?;
+            all.assessed.extend(found);
+        }
+        Ok(all)
+    }
+
+    /// As the refresh would read them.
+    pub fn sources<'b>(&self, records: &'b dyn Records) -> Sources<'b> {
+        let pinned = self.imports.values().map(|it| (it.id, it.version)).collect();
+        Sources::at(records, pinned).sharing(&self.digests)
     }
 
     /// Its inputs must have been assessed.
-    pub fn assess(&mut self, node: &Node) -> Result<Rc<Assessment>> {
-        let mut found = self.find_stale(node)?;
+    fn assess(&self, records: &dyn Records, node: &Node) -> Result<Assessment> {
+        let mut found = self.find_stale(records, node)?;
         let PlanQuestion { request, only_new, .. } = self.question;
         let above = node.inputs().map(|input| {
             let is_whole = |it: &Recipe| {
@@ -94,42 +106,45 @@ impl<'a> Assessor<'a> {
             (input, &self.assessed[&input.id].company, node.has_recipe(is_whole))
         });
         let only_new = only_new.contains(&node.table.id);
-        let new = || self.new_bundles(node, &found);
+        let new = || self.new_bundles(records, node, &found);
         found.company = Company::of((node, &found), &above.collect_vec(), only_new, new)?;
         found.due = found.stale.difference(&found.company.deferred);
         if request.catch_up {
             found.due = found.due.intersection(&beside::unfixed(node)).difference(&found.surplus);
             found.company.deferral.take_if(|it| matches!(it, Deferral::AllButNew(_)));
         }
-        let found = Rc::new(found);
-        self.assessed.insert(node.table.id, found.clone());
         Ok(found)
     }
 
     /// Those of its stale bundles that are not to wait for a rerun: where the chain has grown or forked, and
     /// where an earlier one has yet to get its way.
-    fn new_bundles(&self, node: &Node, found: &Assessment) -> Result<BundleSet> {
+    fn new_bundles(
+        &self,
+        records: &dyn Records,
+        node: &Node,
+        found: &Assessment,
+    ) -> Result<BundleSet> {
         let start = node.bases.within(0..u64::MAX).next().map_or(0, |it| it.0.start);
         let suspect = found.stale.intersection(&self.retracted);
         let new = found.lacking.intersection(&onwards(start)).union(&found.surplus);
-        let new = new.union(&beside::reorganised(self.records, &node.table, &suspect)?);
+        let new = new.union(&beside::reorganised(records, &node.table, &suspect)?);
         Ok(new.union(&beside::unfixed(node)).intersection(&found.stale))
     }
 
-    fn find_stale(&mut self, node: &Node) -> Result<Assessment> {
+    fn find_stale(&self, records: &dyn Records, node: &Node) -> Result<Assessment> {
         let Node { table, history, bases, recipes, .. } = node;
-        let applied = self.held.remove(&table.id).expect("each is assessed once");
-        let has = coverage::of(self.records, table)?.blocks;
+        let applied = &self.held[&table.id];
+        let has = coverage::of(records, table)?.blocks;
         let PlanQuestion { request, served, stage, at, .. } = self.question;
         let is_outside = stage.as_ref().is_some_and(|own| !own.holds(&table.name))
             || request.catch_up && !request.tables.contains(&table.name);
         if served.contains(&table.id) || is_outside {
             return Ok(Assessment { blocks: has, ..Assessment::default() });
         }
-        let causes = stale::outdated(&mut self.sources, table, history, &applied)?;
+        let causes = stale::outdated(&mut self.sources(records), table, history, applied)?;
         let clock = applied.iter().filter_map(Applied::clock).max();
         let mut found = Assessment { causes, blocks: has.clone(), clock, ..Assessment::default() };
-        for Applied { run, recipe, bundles, remake } in &applied {
+        for Applied { run, recipe, bundles, remake } in applied {
             let may_read =
                 recipe.may_read_clock.or(history.recipe(*run).may_read_clock) == Some(true);
             let clock =
@@ -145,7 +160,8 @@ impl<'a> Assessor<'a> {
                 |basis: &[RunSeq]| !basis.iter().map(|it| history.age(*it)).eq(recipe.clone());
             let run = &history.get(recipe[0]).run;
             found.note(format!("run `{run}` claims it"), &bases.bundles(bundles, differs));
-            let ends = self.follow_inputs(node, (recipe, bundles), (&has, &applied), &mut found)?;
+            let ends =
+                self.follow_inputs(records, node, (recipe, bundles), (&has, applied), &mut found)?;
             kept = kept.union(&ends.pruned().bundles().intersection(bundles));
             found.ends.insert(recipe.clone(), ends);
         }
@@ -153,8 +169,13 @@ impl<'a> Assessor<'a> {
             unclaimed = unclaimed.difference(bundles);
             let mut pruned = bundles.clone();
             for recipe in recipes.last_with(*rival).into_iter().chain([claimed]) {
-                let ends =
-                    self.follow_inputs(node, (recipe, bundles), (&has, &applied), &mut found)?;
+                let ends = self.follow_inputs(
+                    records,
+                    node,
+                    (recipe, bundles),
+                    (&has, applied),
+                    &mut found,
+                )?;
                 pruned = pruned.intersection(&ends.pruned().bundles());
             }
             kept = kept.union(&pruned);
@@ -168,8 +189,7 @@ impl<'a> Assessor<'a> {
             BundleSet::covering(found.causes.values().flat_map(BundleSet::ranges).copied());
         let to_make = found.stale.difference(&found.surplus);
         let due = recipes.bundles.iter().filter(|it| it.1.intersects(&to_make)).flat_map(|it| it.0);
-        for (cause, bundles) in
-            stale::other_meanings(history, &applied, &due.copied().collect_vec())
+        for (cause, bundles) in stale::other_meanings(history, applied, &due.copied().collect_vec())
         {
             let bundles = bundles.difference(&kept);
             found.note(cause, &bundles.difference(&found.stale));
@@ -181,6 +201,7 @@ impl<'a> Assessor<'a> {
     /// Notes what the inputs of a recipe will add to a table that `has` these blocks, or may change.
     fn follow_inputs(
         &self,
+        records: &dyn Records,
         node: &Node,
         (recipe, bundles): (&[RunSeq], &BundleSet),
         (has, applied): (&BlockSet, &[Applied]),
@@ -191,7 +212,7 @@ impl<'a> Assessor<'a> {
         for step in recipe.iter().map(|it| node.history.recipe(*it)) {
             for (inputs, is_whole) in [(&step.inputs, false), (&step.whole, true)] {
                 for source in inputs.iter().filter_map(|it| node.source(it)) {
-                    let Assessment { stale, due, blocks, .. } = &*self.assessed[&source.id];
+                    let Assessment { stale, due, blocks, .. } = &self.assessed[&source.id];
                     let version =
                         self.imports.get(&source.id).map_or(source.version, |it| it.version);
                     if !is_whole && bundled.iter().all(|it| it.pin.0 != source.id) {
@@ -212,25 +233,25 @@ impl<'a> Assessor<'a> {
         if node.obstacle.is_some() || bundled.is_empty() {
             return Ok(Ends::default());
         }
-        let mut ends = Ends { arms: node.arms(self.records, recipe)?, ..Ends::default() };
+        let mut ends = Ends { arms: node.arms(records, recipe)?, ..Ends::default() };
         let reach = |ends: &Ends| {
             let each = bundled.iter().map(|it| (it.pin.0, Coverage::exactly(it.blocks.clone())));
             each.map(|(id, has)| ends.coverage(id, &has).blocks).collect_vec()
         };
-        let gone = if let Some(union) = Union::of(self.records, &bundled, &ends.arms)? {
-            let mut target = Target::load(self.records, &node.table, applied)?;
-            ends.pruned_until = pruned::start(self.records, &bundled, Some(Some(&target)))?;
+        let gone = if let Some(union) = Union::of(records, &bundled, &ends.arms)? {
+            let mut target = Target::load(records, &node.table, applied)?;
+            ends.pruned_until = pruned::start(records, &bundled, Some(Some(&target)))?;
             target.narrow(bundles, &ends.pruned());
             ends.spans = union.spans(Some(&target), &ends.pruned())?;
             union.gone(&target, &ends)?
         } else {
-            ends.pruned_until = pruned::start(self.records, &bundled, None)?;
+            ends.pruned_until = pruned::start(records, &bundled, None)?;
             let sound = Growth::of(&reach(&ends), &bundles.into()).sound;
             let unfounded =
                 has.intersection(&bundles.into()).difference(&sound).difference(&ends.pruned());
             let sources = bundled.iter().map(|it| (it.pin, it.blocks.end())).collect_vec();
             let Shortening { gone, kept_until, .. } =
-                arms::among(self.records, node.table.id, &sources, &unfounded)?;
+                arms::among(records, node.table.id, &sources, &unfounded)?;
             ends.kept_until = kept_until;
             gone
         };

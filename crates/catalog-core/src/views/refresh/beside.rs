@@ -34,7 +34,7 @@ pub(super) struct AtWork {
     pub unopened: BTreeSet<RunId>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Writers(BTreeMap<RunId, Run>);
 
 impl AtWork {
@@ -55,8 +55,8 @@ impl AtWork {
         Ok(all)
     }
 
-    pub fn take(&mut self, table: TableId) -> Writers {
-        self.by_table.remove(&table).unwrap_or_default()
+    pub fn on(&self, table: TableId) -> Writers {
+        self.by_table.get(&table).cloned().unwrap_or_default()
     }
 }
 

@@ -15,7 +15,7 @@ use crate::lineage::recipes::{Recipes, Unknown, onwards};
 use crate::state::marks::Input;
 use crate::state::provenance::Provenance;
 use crate::state::records::{Table, TableKind};
-use crate::state::store::Typed;
+use crate::state::store::{Typed, at_once};
 use crate::state::writers::Recipe;
 use crate::state::{keys, load, succession, summaries};
 use crate::{Records, Result};
@@ -53,8 +53,13 @@ impl Graph {
         let request = &question.request;
         let using = request.using.clone().map(|it| redo::redone(records, &Redo::of(it)));
         let using = using.transpose()?.map(|it| (it.opened.table, it.opened.seq));
-        let mut at_work = AtWork::load(records, &question.at_work)?;
-        let mut load = |table: Table| Node::load(records, at_work.take(table.id), table, using);
+        let at_work = AtWork::load(records, &question.at_work)?;
+        let load = |tables: Vec<Table>| {
+            let node = |records: &dyn Records, table: &Table| {
+                Ok((table.id, Node::load(records, at_work.on(table.id), table.clone(), using)?))
+            };
+            at_once(records, &tables, node)
+        };
         let mut pending: Vec<_> =
             request.tables.iter().map(|it| load::table(records, it)).try_collect()?;
         let (mut others, mut left_out) = (BTreeMap::new(), Vec::new());
@@ -63,11 +68,9 @@ impl Graph {
             let mut stages = records.all(keys::stages())?;
             stages.retain(|it| it.published_until.is_none());
             let is_staged = |table: &Table| stages.iter().any(|it| it.name.holds(&table.name));
-            for table in
-                load::tables(records)?.into_iter().filter(|it| is_target(it) && !is_staged(it))
-            {
-                others.insert(table.id, load(table)?);
-            }
+            let mut tables = load::tables(records)?;
+            tables.retain(|it| is_target(it) && !is_staged(it));
+            others.extend(load(tables)?);
             // It finds the cycles.
             others = in_order(others).into_iter().map(|it| (it.table.id, it)).collect();
             let (own, below): (Vec<_>, _);
@@ -76,13 +79,15 @@ impl Graph {
             pending.extend(own);
         }
         let mut covered = BTreeMap::new();
-        while let Some(table) = pending.pop() {
-            if is_target(&table) && !covered.contains_key(&table.id) {
-                let known = others.remove(&table.id);
-                let node = known.map_or_else(|| load(table), Ok)?;
-                pending.extend(node.inputs().cloned());
-                covered.insert(node.table.id, node);
-            }
+        while !pending.is_empty() {
+            let new =
+                pending.into_iter().filter(|it| is_target(it) && !covered.contains_key(&it.id));
+            let (known, unknown): (Vec<_>, _) =
+                new.unique_by(|it| it.id).partition(|it| others.contains_key(&it.id));
+            let mut nodes = known.iter().filter_map(|it| others.remove_entry(&it.id)).collect_vec();
+            nodes.extend(load(unknown)?);
+            pending = nodes.iter().flat_map(|it| it.1.inputs()).cloned().collect();
+            covered.extend(nodes);
         }
         if let Some((run, (table, _))) = request.using.as_ref().zip(using)
             && !covered.contains_key(&table)

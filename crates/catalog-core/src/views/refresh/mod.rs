@@ -30,7 +30,7 @@ pub use self::standing::standings;
 use crate::commands::reservations;
 use crate::lineage::history::History;
 use crate::lineage::{half_rewritten, stale};
-use crate::state::store::Typed;
+use crate::state::store::{Typed, at_once};
 use crate::state::{keys, load};
 use crate::{Records, Result};
 
@@ -47,11 +47,10 @@ pub fn plan(records: &dyn Records, question: &PlanQuestion) -> Result<RefreshPla
 fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Result<RefreshPlan> {
     let present = || Result::Ok(records.find(&keys::last_seq())?.unwrap_or(RunSeq(0)));
     let after = question.after.map_or_else(present, Ok)?;
-    let mut assessor = Assessor::new(records, &graph, question)?;
-    let mut tables = Vec::new();
-    for node in &graph.nodes {
-        let found = assessor.assess(node)?;
-        tables.push(TablePlan {
+    let assessor = Assessor::new(records, &graph, question)?;
+    let tables = at_once(records, &graph.nodes, |records, node| {
+        let found = &assessor.assessed[&node.table.id];
+        Ok(TablePlan {
             id: node.table.id,
             name: node.table.name.clone(),
             inputs: node.inputs().map(|it| it.name.clone()).collect(),
@@ -63,12 +62,11 @@ fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Re
             work: crate::unless_unreadable(passes::of(
                 records,
                 (question, after),
-                &assessor.imports,
+                &assessor,
                 node,
-                &found,
             ))?,
-        });
-    }
+        })
+    })?;
     let is_behind = graph
         .nodes
         .iter()
@@ -94,22 +92,17 @@ pub fn stale_beside(
     let request = RefreshRequest { tables: vec![name.clone()], ..RefreshRequest::default() };
     let question = PlanQuestion { request, at, at_work, ..PlanQuestion::default() };
     let (id, graph) = (load::table(records, name)?.id, Graph::load(records, &question)?);
-    let mut assessor = Assessor::new(records, &graph, &question)?;
-    for node in &graph.nodes {
-        let found = assessor.assess(node)?;
-        if node.table.id == id {
-            let range = |Stale { blocks: BlockRange { start, end }, reason: cause }| StaleRange {
-                start,
-                end,
-                cause,
-            };
-            let (mut causes, Company { deferral, deferred, .. }) =
-                (found.causes.clone(), &found.company);
-            causes.extend(deferral.as_ref().map(|it| (it.cause().into(), deferred.clone())));
-            return Ok(stale::listed(&causes).into_iter().map(range).collect());
-        }
-    }
-    Ok(Vec::new())
+    let Some(found) = Assessor::new(records, &graph, &question)?.assessed.remove(&id) else {
+        return Ok(Vec::new());
+    };
+    let (mut causes, Company { deferral, deferred, .. }) = (found.causes, found.company);
+    causes.extend(deferral.map(|it| (it.cause().into(), deferred)));
+    let range = |Stale { blocks: BlockRange { start, end }, reason: cause }| StaleRange {
+        start,
+        end,
+        cause,
+    };
+    Ok(stale::listed(&causes).into_iter().map(range).collect())
 }
 
 /// Likewise, whatever the time.

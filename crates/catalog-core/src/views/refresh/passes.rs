@@ -13,15 +13,14 @@ use rebundle_model::refresh::{
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Problem, ProblemKind, RunSeq, UnixMillis, list_ranges};
 
-use super::Imports;
-use super::assess::Assessment;
+use super::assess::{Assessment, Assessor};
 use super::beside::Company;
 use super::graph::Node;
 use crate::guards::checks;
 use crate::lineage::applied;
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::recipes::{Unknown, onwards};
-use crate::lineage::stale::{Sources, only_for_meaning};
+use crate::lineage::stale::only_for_meaning;
 use crate::state::marks::Input;
 use crate::state::records::TableKind;
 use crate::state::thresholds::lowered;
@@ -33,7 +32,7 @@ const BUNDLES_PER_REMOVAL: usize = 1000;
 
 struct Planner<'a> {
     records: &'a dyn Records,
-    imports: &'a Imports,
+    assessor: &'a Assessor<'a>,
     node: &'a Node,
     gaps: &'a BundleSet,
     company: &'a Company,
@@ -43,13 +42,13 @@ struct Planner<'a> {
 pub(super) fn of(
     records: &dyn Records,
     (question, after): (&PlanQuestion, RunSeq),
-    imports: &Imports,
+    assessor: &Assessor,
     node: &Node,
-    found: &Assessment,
 ) -> Result<Vec<Work>> {
+    let found = &assessor.assessed[&node.table.id];
     let Assessment { causes, stale, due, company, has_stale_input, gaps, clock, ends, .. } = found;
     let (Node { table, recipes, .. }, planner) =
-        (node, Planner { records, imports, node, gaps, ends, company });
+        (node, Planner { records, assessor, node, gaps, ends, company });
     if let Some(obstacle) = &node.obstacle {
         return Err(obstacle.clone());
     }
@@ -247,13 +246,13 @@ impl Planner<'_> {
         if !can_move_rows(history.recipe(run)) {
             return Ok(0);
         }
-        let pinned = self.imports.values().map(|it| (it.id, it.version)).collect();
-        let (mut sources, planned) = (Sources::at(self.records, pinned), self.tables(run).collect_vec());
-        let (own, mut same) = (bases.bundles(bundles, |basis| basis == [run]), BundleSet::default());
+        let (mut sources, planned) =
+            (self.assessor.sources(self.records), self.tables(run).collect_vec());
+        let (own, mut same) =
+            (bases.bundles(bundles, |basis| basis == [run]), BundleSet::default());
         for made in applied::of(self.records, history, bases)?.iter().filter(|it| it.run == run) {
-            let is_planned = |read: &Input| {
-                planned.iter().any(|it| (&it.name, it.id) == (&read.name, read.id))
-            };
+            let is_planned =
+                |read: &Input| planned.iter().any(|it| (&it.name, it.id) == (&read.name, read.id));
             if made.clock().is_none()
                 && made.recipe.may_read_clock.or(history.recipe(run).may_read_clock) != Some(true)
                 && made.recipe.meaning == Language::Sql.meaning()
@@ -272,7 +271,7 @@ impl Planner<'_> {
     fn tables(&self, run: RunSeq) -> impl Iterator<Item = TablePin> {
         let pin = |input: &Input| {
             let table = self.node.source(input).unwrap_or(&self.node.table);
-            let pin = self.imports.get(&table.id).cloned().unwrap_or_else(|| table.pin());
+            let pin = self.assessor.imports.get(&table.id).cloned().unwrap_or_else(|| table.pin());
             TablePin { name: input.name.clone(), ..pin }
         };
         self.node.history.recipe(run).tables().unique_by(|it| &it.name).map(pin)

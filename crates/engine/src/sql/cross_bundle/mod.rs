@@ -73,6 +73,12 @@ pub fn is_block(plan: &LogicalPlan, expr: &Expr) -> bool {
     kind_of(plan, expr).is_some_and(is_in_bundle)
 }
 
+/// The key of a window over whatever rows one call is given, which needs no others. No SQL can write it.
+pub fn one_call() -> Expr {
+    let mark = std::collections::BTreeMap::from([("one call".to_owned(), String::new())]);
+    Expr::Literal(0.into(), Some(mark.into()))
+}
+
 /// As [`is_block`], for an integer that no outer join has made null.
 pub fn is_own_block(plan: &LogicalPlan, expr: &Expr) -> bool {
     let keys = Proof::of(plan).rows(plan).ok().flatten();
@@ -202,7 +208,7 @@ impl<'a> Proof<'a> {
                         Expr::WindowFunction(call) => call.params.partition_by,
                         _ => Vec::new(),
                     };
-                    if !self.groups_within_bundles(plan, &keys, &input) {
+                    if keys != [one_call()] && !self.groups_within_bundles(plan, &keys, &input) {
                         return Err(refusal(
                             &untied("a window", "partitioned by", &keys),
                             "it would start again in each bundle",

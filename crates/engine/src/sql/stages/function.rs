@@ -91,7 +91,8 @@ impl<'a> Staged<'a> {
 
     /// Also computes what this stage needs of the tables that it reads whole.
     pub async fn load(&self, at: usize) -> Result<StageFunction, Problem> {
-        let StagePlan { stage, plan, piecewise, is_single, placing, is_for_jobs } = &self.stages[at];
+        let StagePlan { stage, plan, piecewise, is_single, placing, is_for_jobs } =
+            &self.stages[at];
         let Planned { session, schemas, .. } = &self.planned;
         let (bound, given) =
             (self.whole.bind(plan.clone(), session, *is_single).await?, stage.inputs.len());

@@ -47,8 +47,8 @@ use rebundle_model::table::{TablePin, WholeInput};
 use rebundle_model::{Problem, ProblemKind, TableName};
 use rebundle_sql::{Table, any_node, problem};
 
-use self::footprints::Candidates;
 pub use self::bloom::Bloom;
+use self::footprints::Candidates;
 pub use self::footprints::{reads_a_bundle, with_inputs};
 use self::joins::LookupJoin;
 pub use self::listed::Listed;

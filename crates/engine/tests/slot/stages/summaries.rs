@@ -17,7 +17,8 @@ fn uses(chain: &mut Chain, text: &str) -> (usize, bool) {
 fn only_a_function_that_no_later_block_changes_looks_back() {
     let mut chain = Chain::new(300);
     let of = |calls: &str| format!("SELECT block_number, id, {calls} FROM logs {W}");
-    let legs = "SELECT block_number, kind, n FROM logs UNION ALL SELECT block_number, kind, -n FROM txs";
+    let legs =
+        "SELECT block_number, kind, n FROM logs UNION ALL SELECT block_number, kind, -n FROM txs";
     let running = of("sum(n) OVER w s");
     for (text, due) in [
         (of("sum(n) OVER w a, lag(id) OVER w b, rank() OVER w c, avg(id) OVER w d"), (1, true)),
@@ -30,15 +31,26 @@ fn only_a_function_that_no_later_block_changes_looks_back() {
             ),
             (1, true),
         ),
-        (format!("SELECT block_number, max(s) m FROM ({running}) WHERE s > 9 GROUP BY 1"), (1, true)),
-        (format!("SELECT block_number, lag(s) OVER (ORDER BY block_number, id) l FROM ({running})"), (0, true)),
+        (
+            format!("SELECT block_number, max(s) m FROM ({running}) WHERE s > 9 GROUP BY 1"),
+            (1, true),
+        ),
+        (
+            format!(
+                "SELECT block_number, lag(s) OVER (ORDER BY block_number, id) l FROM ({running})"
+            ),
+            (0, true),
+        ),
         (of("lead(id) OVER w a"), (1, false)),
         (of("sum(n) OVER (PARTITION BY kind) a"), (1, false)),
         (of("sum(n) OVER (ORDER BY block_number DESC) a"), (1, false)),
         (of("sum(n) OVER (ORDER BY to_timestamp(-block_number::BIGINT)) a"), (0, false)),
         (of("sum(n) OVER w - (SELECT max(id) FROM txs) a"), (1, false)),
         (running.replace("logs", "logs WHERE random() < 2 + id"), (0, false)),
-        (format!("SELECT max(block_number) block_number FROM ({running}) GROUP BY s % 7"), (0, false)),
+        (
+            format!("SELECT max(block_number) block_number FROM ({running}) GROUP BY s % 7"),
+            (0, false),
+        ),
     ] {
         assert_eq!(uses(&mut chain, &text), due, "{text}");
     }
@@ -74,14 +86,19 @@ impl Chain {
         let mut only = plan.clone();
         only.function.text =
             format!("SELECT * FROM ({}) WHERE block_number / 1000 = {bundle}", plan.function.text);
-        assert_same(&ours, &self.world.runtime.block_on(self.one_query(&only)), &only.function.text);
+        assert_same(
+            &ours,
+            &self.world.runtime.block_on(self.one_query(&only)),
+            &only.function.text,
+        );
         (made[0][0].rows, made[0][0].checksum.clone())
     }
 
-    /// How many bundles the first stage reads, without its kept ranges.
+    /// How many bundles the first stage reads, or as many bytes of kept ranges.
     fn bundles_read(&mut self, plan: &RunPlan) -> u64 {
         let all = BlockRange { start: 0, end: 32_000 };
-        self.task(plan, &[], all).results[0].bytes_read / self.tables[0].files[0].bytes
+        let bytes = self.task(plan, &[], all).results[0].bytes_read;
+        (bytes as f64 / self.tables[0].files[0].bytes as f64).round() as u64
     }
 }
 

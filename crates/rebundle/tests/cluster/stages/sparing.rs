@@ -43,8 +43,9 @@ fn none_is_spared_if_a_later_block_or_a_lookup_has_a_say() {
     cluster.import_numbers("numbers", 0..4);
     assert_eq!(refresh(&cluster, &ahead), (4, 0));
 
-    let rated =
-        BALANCES.replace("sum(n)", "sum(n * rate)").replace("numbers", "numbers join rates on k = n % 2");
+    let rated = BALANCES
+        .replace("sum(n)", "sum(n * rate)")
+        .replace("numbers", "numbers join rates on k = n % 2");
     cluster.write("rates.csv", "k,rate\n0,2\n1,3\n");
     cluster.ok("import rates rates.csv --lookup");
     run(&cluster, &rated, "--into t").exits(0);

@@ -201,7 +201,8 @@ impl Carry {
                 Rule::Total(fold, false) => fold.join(answer, within.add(call, cutter), ty)?,
                 Rule::Near(before, after) => {
                     let place = place.as_ref().expect("its answers are numbered");
-                    when(place.is_edge((before, after)), answer).otherwise(within.add(call, cutter))?
+                    when(place.is_edge((before, after)), answer)
+                        .otherwise(within.add(call, cutter))?
                 }
             });
         }

@@ -11,6 +11,7 @@ use datafusion::logical_expr::{
 use itertools::Itertools;
 
 use super::Carry;
+use crate::sql::cross_bundle::one_call;
 use crate::sql::stages::column;
 use crate::sql::stages::cutter::{Cutter, Fragment};
 use crate::sql::stages::windows::with_windows;
@@ -98,7 +99,7 @@ impl Within {
         let mut nodes = [(); 2].map(|()| Calls::new(&of_stretch, &carry.order));
         if carry.minds_ties() {
             // A sort that spills is not stable, and both passes must have the same rows at the edges.
-            let mut as_read = Calls::new(&[lit(0)], &[]);
+            let mut as_read = Calls::new(&[one_call()], &[]);
             nodes[0].order.push(as_read.number(cutter).sort(true, false));
             rows = rows.then(|it| as_read.onto(it))?;
         }
