@@ -13,6 +13,8 @@ The earlier pages never change, so their witnesses are worked out once and kept 
 Whatever reaches further back, and **every refusal**, is judged again on the whole source. So the tip can only say yes, and the messages are the same.
 A refresh's run lists only the files from its first bundle on, unless it has stages.
 
+At first every file with a range in its name was a witness: the range's last number read as that of a part, in a series of its own. Such a series cannot go on among later blocks, so it needs none.
+
 Incremental forms of each check were considered. They would be a second copy of every rule.
 
 ## Figures

@@ -21,7 +21,6 @@ Only the scheduler knows whether an unfinished run is at work or has stopped, so
 
 The simulator found a hole in the first point. With a table's first run left out, a later one that had been cancelled seemed the first to ask for its blocks, and
 gave them its function. So such a run's claims let no refresh go beside the other (`run --appends`, seeds 533 and 1300).
-Of 4,000 seeds, three still fail by the simulator's own faults. In 2491 it misorders two swaps of one write. In 1533 and 2627 its last rerun names no `seq`, and is refused.
 
 ## The model
 
@@ -60,12 +59,23 @@ an earlier refresh owes a table that work, later ones make only its new blocks, 
 
 **A failure beside a rerun does not block the table,** but makes it wait. The rerun may be the very fix for that failure.
 
-## Open
+## What the seeds found
 
-Three seeds fail, and tests pin their exact outcomes. Every other seed of those tests must hold.
-
-| Seed | What happens | By reading |
+| Seed | What happened | At fault |
 |---|---|---|
-| Oracle 2000000105 | A rerun cedes its only bundle and is done. After a `resume` of it, the model expects the older function, and the product keeps the rerun's | The model may forget a run that committed nothing |
-| Oracle 2000000159 | After two reorgs, a table two below the rerun is `extended`, with rows that none of the models has | Not traced |
-| Simulator 105, with refreshes | A refresh makes a bundle with the function of a first run that stopped. An older run then opens, is superseded there, and the bundle has no mark | Letting the judge accept that only moved the failure: the next refresh changes the bundle's function. So the product is at fault, and the judge is as it was |
+| Simulator 105, with refreshes | A refresh filled a bundle with the function of a first run that had stopped. An older run opened only then, was superseded there, and still claimed the bundle. So the next refresh went back to the older function | The product. See below |
+| Oracle 2000000347 | A rerun began after a reorg had taken the table's last bundle, and new blocks waited for it | The product. A rerun asks again at its end what it is to remove, so that is no obstacle |
+| Oracle 2000000105 | A rerun ceded its only bundle. At a `resume`, the model forgot that it stood | The model |
+| Oracle 2000000159, 307, 409 | A table reads another whole. It got a bundle's new blocks, and a later append changed what it reads whole | The judge, which wanted the latest of everything. It still wants the bundle's own latest blocks |
+| Simulator 2491, with appends | A refresh and a run swapped one bundle in one write | The judge, which ordered them by their numbers. A refresh's swap can only come first |
+| Simulator 1533 and 2627, with appends | The last rerun named no `seq`, and was rightly refused | The scenario |
+
+**A late older run takes no bundle that has a stopped run's rows.** That is the one place where recipes depend on what a refresh has made. Three other rules were weighed, and none was built:
+
+| Rule | Why not |
+|---|---|
+| Let the older run overwrite the bundle | The result is as without the refresh, but the bundle goes back to an older function |
+| Mark the bundle as half rewritten | The refresh that clears the mark goes back too |
+| Fill no bundle while an older run may come | A reservation names no table, and a cancelled run can be resumed for ever |
+
+Letting the judge accept the unmarked bundle, and changing nothing else, had only moved the failure to the next refresh.
