@@ -82,7 +82,12 @@ pub fn withdrawn(files: &[Witness]) -> BlockSet {
 /// claim with a file before or after them all.
 pub(crate) fn telling(files: &[Witness]) -> Vec<usize> {
     let files = files.iter().map(|it| (*it, it.claim())).collect_vec();
-    let claims = files.iter().enumerate().filter_map(|(at, it)| Some((it.1?.0, (it.1?.1.end, at))));
+    let claims = files.iter().enumerate().filter_map(|(at, (file, claim))| {
+        let ((folder, dataset), blocks) = (*claim)?;
+        // A folder that is named for its blocks gets no later ones.
+        let has_range = file.name.rsplit_once('/') == Some((folder, dataset));
+        Some(((if has_range { "" } else { folder }, dataset), (blocks.end, at)))
+    });
     let mut found = Vec::from_iter(claims.into_grouping_map().max().into_values().map(|it| it.1));
     for spans in spans(files.iter()).into_group_map_by(|it| it.1).into_values() {
         found.extend(spans.iter().min().map(|it| it.2));
