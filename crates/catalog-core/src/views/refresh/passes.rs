@@ -6,19 +6,20 @@ use itertools::Itertools;
 use rebundle_model::catalog_link::RowCount;
 use rebundle_model::checks::Checks;
 use rebundle_model::ends::Ends;
+use rebundle_model::plan::Language;
 use rebundle_model::refresh::{
     Amendment, Choice, Pass, PassStep, PlanQuestion, Premise, Remaking, RemakingStep, Removal, Work,
 };
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Problem, ProblemKind, RunSeq, UnixMillis, list_ranges};
 
-use super::Imports;
-use super::assess::Assessment;
+use super::assess::{Assessment, Assessor};
 use super::beside::Company;
 use super::graph::Node;
 use crate::guards::checks;
+use crate::lineage::applied;
 use crate::lineage::half_rewritten::moved::can_move_rows;
-use crate::lineage::recipes::Unknown;
+use crate::lineage::recipes::{Unknown, onwards};
 use crate::lineage::stale::only_for_meaning;
 use crate::state::marks::Input;
 use crate::state::records::TableKind;
@@ -31,7 +32,7 @@ const BUNDLES_PER_REMOVAL: usize = 1000;
 
 struct Planner<'a> {
     records: &'a dyn Records,
-    imports: &'a Imports,
+    assessor: &'a Assessor<'a>,
     node: &'a Node,
     gaps: &'a BundleSet,
     company: &'a Company,
@@ -41,13 +42,13 @@ struct Planner<'a> {
 pub(super) fn of(
     records: &dyn Records,
     (question, after): (&PlanQuestion, RunSeq),
-    imports: &Imports,
+    assessor: &Assessor,
     node: &Node,
-    found: &Assessment,
 ) -> Result<Vec<Work>> {
+    let found = &assessor.assessed[&node.table.id];
     let Assessment { causes, stale, due, company, has_stale_input, gaps, clock, ends, .. } = found;
     let (Node { table, recipes, .. }, planner) =
-        (node, Planner { records, imports, node, gaps, ends, company });
+        (node, Planner { records, assessor, node, gaps, ends, company });
     if let Some(obstacle) = &node.obstacle {
         return Err(obstacle.clone());
     }
@@ -218,6 +219,11 @@ impl Planner<'_> {
         let pending =
             checks::pending(self.records, &self.node.history, &unfinished.copied().collect_vec())?;
         let checks = checks.and(&pending);
+        // Each bundle's hashes must differ from all others'.
+        let same_until = match (recipe, checks.hash_keys(&target.block_column).next()) {
+            (&[run], None) => self.same_until(run, &bundles)?,
+            _ => 0,
+        };
         let Ends { arms, spans, .. } = self.ends[recipe].clone();
         Ok(Work::Pass(Box::new(Pass {
             target,
@@ -230,14 +236,42 @@ impl Planner<'_> {
             steps,
             remaking,
             beside: self.company.runs.keys().cloned().collect(),
+            same_until,
         })))
+    }
+
+    /// As in [`Pass::same_until`], for a `run` that reads its sources whole.
+    fn same_until(&self, run: RunSeq, bundles: &BundleSet) -> Result<u64> {
+        let Node { history, bases, .. } = self.node;
+        if !can_move_rows(history.recipe(run)) {
+            return Ok(0);
+        }
+        let (mut sources, planned) =
+            (self.assessor.sources(self.records), self.tables(run).collect_vec());
+        let (own, mut same) =
+            (bases.bundles(bundles, |basis| basis == [run]), BundleSet::default());
+        for made in applied::of(self.records, history, bases)?.iter().filter(|it| it.run == run) {
+            let is_planned =
+                |read: &Input| planned.iter().any(|it| (&it.name, it.id) == (&read.name, read.id));
+            if made.clock().is_none()
+                && made.recipe.may_read_clock.or(history.recipe(run).may_read_clock) != Some(true)
+                && made.recipe.meaning == Language::Sql.meaning()
+                && can_move_rows(&made.recipe)
+                && made.recipe.tables().all(is_planned)
+            {
+                let mut changes = made.recipe.tables().map(|it| sources.first_change(it));
+                let first = changes.fold_ok(u64::MAX, u64::min)?;
+                same = same.union(&made.bundles.intersection(&own).difference(&onwards(first)));
+            }
+        }
+        Ok(bundles.difference(&same).ranges().first().map_or(u64::MAX, |it| it.start))
     }
 
     /// What a run's function is to read, under the names that it has for them.
     fn tables(&self, run: RunSeq) -> impl Iterator<Item = TablePin> {
         let pin = |input: &Input| {
             let table = self.node.source(input).unwrap_or(&self.node.table);
-            let pin = self.imports.get(&table.id).cloned().unwrap_or_else(|| table.pin());
+            let pin = self.assessor.imports.get(&table.id).cloned().unwrap_or_else(|| table.pin());
             TablePin { name: input.name.clone(), ..pin }
         };
         self.node.history.recipe(run).tables().unique_by(|it| &it.name).map(pin)
