@@ -1,10 +1,11 @@
 //! Computes without rounding what SQL writes in doubles, such as `power(2, n) - 1`.
 
+use std::iter::zip;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, StringViewArray};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, StringViewArray};
 use arrow::compute::cast;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Float64Type};
 use datafusion::error::Result;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
@@ -45,6 +46,34 @@ impl Formula {
                 it[0].value(input)?.apply(*operator, &it[1].value(input)?)
             }
             Self::Power(it) => it[0].value(input)?.power(&it[1].value(input)?),
+        }
+    }
+
+    /// For each row, its value if that and every step to it is a whole number of 128 bits.
+    fn small_values(&self, inputs: &[Vec<Option<i128>>]) -> Option<Vec<Option<i128>>> {
+        let each = |it: &Self, step: fn(i128) -> Option<i128>| {
+            Some(it.small_values(inputs)?.into_iter().map(|it| step(it?)).collect())
+        };
+        match self {
+            Self::Constant(value) => {
+                let value = value.is_whole().then(|| value.to_string().parse().ok())??;
+                Some(vec![Some(value); inputs.first()?.len()])
+            }
+            Self::Input { at, .. } => Some(inputs[*at].clone()),
+            Self::Negate(it) => each(it, i128::checked_neg),
+            Self::Abs(it) => each(it, i128::checked_abs),
+            Self::Round(_, it) => it.small_values(inputs),
+            Self::Binary(operator, it) => {
+                let step = match operator {
+                    Operator::Plus => i128::checked_add,
+                    Operator::Minus => i128::checked_sub,
+                    Operator::Multiply => i128::checked_mul,
+                    _ => return None,
+                };
+                let pairs = zip(it[0].small_values(inputs)?, it[1].small_values(inputs)?);
+                Some(pairs.map(|(a, b)| step(a?, b?)).collect())
+            }
+            Self::Power(_) => None,
         }
     }
 
@@ -133,16 +162,42 @@ impl ScalarUDFImpl for Exact {
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let columns = call.args.iter().map(|it| it.to_array(call.number_rows));
         let columns = columns.collect::<Result<Vec<_>>>()?;
-        // A row takes microseconds, and most inputs are a token's decimals.
-        let Ok(distinct) = KeyTable::new(&columns) else {
-            return Ok(self.evaluate(&columns)?.into());
+        let Some(small) = self.small_values(&columns)? else {
+            return Ok(self.by_distinct(&columns)?.into());
         };
-        let results = self.evaluate(&take(&columns, &distinct.firsts)?)?;
-        Ok(take(&[results], &distinct.numbers)?.remove(0).into())
+        let is_left =
+            |row: &u32| small[*row as usize].is_none() && columns[0].is_valid(*row as usize);
+        let left = Vec::from_iter((0..small.len() as u32).filter(is_left));
+        let mut doubles = Vec::from_iter(small.iter().map(|it| it.unwrap_or(0) as f64));
+        let others = self.by_distinct(&take(&columns, &left)?)?;
+        zip(left, others.as_primitive::<Float64Type>().values())
+            .for_each(|(row, it)| doubles[row as usize] = *it);
+        Ok(ColumnarValue::Array(Arc::new(Float64Array::new(
+            doubles.into(),
+            columns[0].logical_nulls(),
+        ))))
     }
 }
 
 impl Exact {
+    /// Most amounts are that small, as in `amount_in - amount_out`.
+    fn small_values(&self, columns: &[ArrayRef]) -> Result<Option<Vec<Option<i128>>>> {
+        if self.gives != DataType::Float64 {
+            return Ok(None);
+        }
+        let whole = |column: &ArrayRef| -> Result<Vec<_>> {
+            Ok(texts(column)?.iter().map(|it| it?.parse().ok()).collect())
+        };
+        Ok(self.formula.small_values(&columns[1..].iter().map(whole).collect::<Result<Vec<_>>>()?))
+    }
+
+    /// A row takes microseconds, and an input may be only a token's decimals.
+    fn by_distinct(&self, columns: &[ArrayRef]) -> Result<ArrayRef> {
+        let Ok(distinct) = KeyTable::new(columns) else { return self.evaluate(columns) };
+        let results = self.evaluate(&take(columns, &distinct.firsts)?)?;
+        Ok(take(&[results], &distinct.numbers)?.remove(0))
+    }
+
     fn evaluate(&self, columns: &[ArrayRef]) -> Result<ArrayRef> {
         let columns = columns.iter().map(|it| texts(it)).collect::<Result<Vec<_>>>()?;
         let digits = columns[0].iter().enumerate().map(|(row, rounded)| {

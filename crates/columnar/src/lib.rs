@@ -30,4 +30,4 @@ pub use types::{
     to_text, undecided_columns, unify,
 };
 pub use weight::{Scale, light_rows, unpinned, weight};
-pub use write::{FileWriter, WriteOptions};
+pub use write::{FileWriter, MinEntries, WriteOptions};

@@ -10,6 +10,8 @@ const MAX_WRITER: usize = 32 * MIB;
 const MIN_WRITER: usize = 4 * MIB;
 /// What a sharer takes beside its writer: its plan, and its part of each step.
 const SHARER: usize = MIB / 2;
+/// The plans of so many are part of the overhead.
+const FEW: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Budget {
@@ -30,10 +32,11 @@ impl Budget {
     /// What a task of blocks may fetch besides, so that it holds ordinary row groups of all its
     /// sources whole. A shared task's steps give a function an eighth of the operators' share, and one
     /// that needs much more leaves the scan. A lone one may need it all, but has only one writer.
+    /// A crowd's plans take their room from this.
     pub fn extra_fetch(self, consumers: usize) -> usize {
         match consumers {
             1 => self.writers(false) - self.writer(false, 1),
-            _ => self.operators() * 3 / 7,
+            _ => (self.operators() * 3 / 7).saturating_sub(consumers.saturating_sub(FEW) * SHARER),
         }
     }
 

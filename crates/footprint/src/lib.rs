@@ -12,7 +12,7 @@ use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use procfs::FromRead;
-use procfs::process::{Process, Stat, StatFlags, StatM};
+use procfs::process::{MMPermissions, MMapPath, Process, Stat, StatFlags, StatM};
 
 /// A huge page takes one fault, and so may hide copies of up to a template's size. This bounds how long.
 const TRUSTED_FOR: Duration = Duration::from_secs(2);
@@ -237,6 +237,19 @@ fn find(members: &[Member], pid: i32) -> Option<&Member> {
 
 pub fn anonymous_pages(sizes: &StatM) -> u64 {
     sizes.resident.saturating_sub(sizes.shared)
+}
+
+/// Unmaps the slot's own code. What it has run, as to plan a query, then takes no room from its rows or children.
+#[allow(unsafe_code)]
+pub fn unmap_program(slot: &Process) {
+    let Ok(program) = slot.exe().map(MMapPath::Path) else { return };
+    let maps = slot.maps().into_iter().flatten().filter(|map| map.pathname == program);
+    for (start, end) in
+        maps.filter(|it| it.perms.contains(MMPermissions::EXECUTE)).map(|it| it.address)
+    {
+        // SAFETY: code is never written, so each page comes back from the file as it was.
+        unsafe { libc::madvise(start as *mut _, (end - start) as usize, libc::MADV_DONTNEED) };
+    }
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, BinaryViewArray, PrimitiveArray,
-    StringViewArray, make_array, make_view,
+    StringBuilder, StringViewArray, make_array, make_view,
 };
 use arrow::datatypes::{
     DataType, Decimal128Type, Decimal256Type, Float64Type, Int32Type, Int64Type, UInt32Type,
@@ -97,6 +97,18 @@ fn from_integers<T: ArrowPrimitiveType<Native: Into<i128>>>(
         DataType::Float64 => each::<_, Float64Type>(array, to, |it| {
             (wide(it) as i64 as f64, i64::try_from(wide(it)).is_ok())
         }),
+        DataType::Utf8 | DataType::Utf8View => {
+            let (mut digits, mut texts) =
+                (itoa::Buffer::new(), StringBuilder::with_capacity(array.len(), 0));
+            for number in array {
+                match number {
+                    Some(it) => texts.append_value(digits.format(i64::try_from(wide(it)).ok()?)),
+                    None => texts.append_null(),
+                }
+            }
+            let texts = texts.finish();
+            Some(if *to == DataType::Utf8 { Arc::new(texts) } else { Arc::new(text_views(&texts)) })
+        }
         DataType::Decimal128(digits, 0) => {
             let limit = limit(*digits);
             each::<_, Decimal128Type>(array, to, |it| (wide(it), wide(it).unsigned_abs() < limit))

@@ -13,8 +13,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use procfs::process::{MMPermissions, MMapPath, Process};
-use rebundle_footprint::{Footprint, anonymous_pages};
+use procfs::process::Process;
+use rebundle_footprint::{Footprint, anonymous_pages, unmap_program};
 use rustix::process::{
     Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
 };
@@ -220,19 +220,6 @@ impl Children {
 
 pub fn anonymous_bytes(process: &Process) -> u64 {
     process.statm().map_or(0, |sizes| anonymous_pages(&sizes) * procfs::page_size())
-}
-
-/// Unmaps the slot's own code. What it has run, as to plan a query, then takes no room from a child.
-#[allow(unsafe_code)]
-fn unmap_program(slot: &Process) {
-    let Ok(program) = slot.exe().map(MMapPath::Path) else { return };
-    let maps = slot.maps().into_iter().flatten().filter(|map| map.pathname == program);
-    for (start, end) in
-        maps.filter(|it| it.perms.contains(MMPermissions::EXECUTE)).map(|it| it.address)
-    {
-        // SAFETY: code is never written, so each page comes back from the file as it was.
-        unsafe { libc::madvise(start as *mut _, (end - start) as usize, libc::MADV_DONTNEED) };
-    }
 }
 
 impl State {

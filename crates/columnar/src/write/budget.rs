@@ -1,7 +1,9 @@
 //! What one file's columns may spend between them: bytes to save time, and memory to save bytes.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use parquet::schema::types::ColumnPath;
 
 /// A slower way to write a page is always taken if it saves this share of it.
@@ -15,10 +17,27 @@ pub(super) struct EncodingBudget {
     pub file_bytes: u64,
     /// The part of the writer's memory that nothing holds.
     pub free_memory: usize,
-    /// For columns that had to be written again: the entries that their later dictionaries may reach
-    /// before they fall back.
-    pub min_entries: HashMap<ColumnPath, usize>,
+    pub min_entries: MinEntries,
     lost_bytes: f64,
+}
+
+/// For columns that had to be written again: the entries that their later dictionaries may reach before
+/// they fall back. The files of one function share them, so that only the first is written twice.
+#[derive(Clone, Default)]
+pub struct MinEntries(Arc<Mutex<HashMap<ColumnPath, usize>>>);
+
+impl MinEntries {
+    pub(super) fn get(&self, column: &ColumnPath) -> usize {
+        self.0.lock().get(column).copied().unwrap_or(0)
+    }
+
+    pub(super) fn set(&self, column: &ColumnPath, entries: usize) {
+        self.0.lock().insert(column.clone(), entries);
+    }
+
+    pub(super) fn forget(&self, column: &ColumnPath) {
+        self.0.lock().remove(column);
+    }
 }
 
 impl EncodingBudget {

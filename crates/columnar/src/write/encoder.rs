@@ -161,8 +161,7 @@ impl Encoder {
         let indices = &indices[indices.len() - trial.values..];
         let changes = changes(indices);
         let is_repeating = !is_first && 2 * (entries.len() - trial.entries) <= changes;
-        let min_entries = budget.min_entries.get(self.column.path());
-        if is_repeating || min_entries.is_some_and(|min_entries| entries.len() < *min_entries) {
+        if is_repeating || entries.len() < budget.min_entries.get(self.column.path()) {
             return Ok(());
         }
         let new_bytes = entries.bytes().len() - entries.start::<ANY>(trial.entries);
@@ -183,7 +182,7 @@ impl Encoder {
             return Ok(());
         }
 
-        budget.min_entries.remove(self.column.path());
+        budget.min_entries.forget(self.column.path());
         let mut sketch = HyperLogLog::new(self.longest_value);
         if is_first && sample.len() == trial.values {
             sample.vectors().for_each(|values| sketch.extend(values));
@@ -218,7 +217,7 @@ impl Encoder {
             dictionary.extend(values.values());
         }
         let entries = dictionary.entries().len();
-        budget.min_entries.insert(self.column.path().clone(), 2 * entries);
+        budget.min_entries.set(self.column.path(), 2 * entries);
         self.open = Open::Dictionary(dictionary, Trial { entries, ..Trial::default() });
         Ok(())
     }
@@ -252,6 +251,13 @@ impl Encoder {
         // If the chunk was written again, that has left a page open.
         if !self.valid.is_empty() {
             self.close_page(budget)?;
+        }
+        if let Open::Dictionary(dictionary, _) = &self.open
+            && self.pages.rows >= LATER_TRIALS
+            && dictionary.entries().len() > self.pages.rows / 8 * 7
+        {
+            // Its values have stopped coming back.
+            budget.min_entries.forget(self.column.path());
         }
         self.close_dictionary(budget)?;
         Ok(self.pages)

@@ -36,6 +36,7 @@ use rebundle_model::schema::Column;
 use rebundle_model::{BlockRange, Problem};
 
 use self::budget::EncodingBudget;
+pub use self::budget::MinEntries;
 use self::row_group::{RowGroup, open_pages_bytes};
 use self::upload::{Upload, Uploaded};
 use crate::weight::{Scale, light_rows};
@@ -113,6 +114,12 @@ impl FileWriter {
     /// Has its requests run there, and its uploads draw on that pool and not on its own memory.
     pub fn with_io(mut self, io: Io) -> Self {
         self.upload.set_io(io);
+        self
+    }
+
+    /// Has it learn from the earlier files of the same columns, and teach the later ones.
+    pub fn with_min_entries(mut self, entries: MinEntries) -> Self {
+        self.budget.min_entries = entries;
         self
     }
 

@@ -10,7 +10,7 @@ use arrow::datatypes::SchemaRef;
 use futures::future::{BoxFuture, OptionFuture, Shared, join};
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
-use rebundle_columnar::{conform_keeping_layouts, scan_schema, target_schema};
+use rebundle_columnar::{MinEntries, conform_keeping_layouts, scan_schema, target_schema};
 use rebundle_digest::Digester;
 use rebundle_model::Problem;
 use rebundle_model::digest::RowDigest;
@@ -42,6 +42,7 @@ pub struct Loaded {
     pub recipe: u128,
     /// Its last task read its input, and had no rows to call it on.
     pub was_idle: AtomicBool,
+    pub min_entries: MinEntries,
     orders_rows: bool,
     checks: Option<Arc<RowChecks>>,
 }
@@ -61,6 +62,7 @@ impl Loaded {
             steps,
             recipe: memo::recipe(plan),
             was_idle: AtomicBool::new(false),
+            min_entries: MinEntries::default(),
             orders_rows,
             checks,
         })
@@ -150,7 +152,7 @@ impl Consumer {
         let keys = run.checks.as_ref().and_then(|it| KeyProof::new(it, output.share));
         Self {
             memos: Memos::of(lease, &run, &output.store),
-            files: Files::new(lease, at, &run.plan, output),
+            files: Files::new(lease, at, &run, output),
             at,
             run,
             inputs,

@@ -7,12 +7,12 @@ use arrow::array::RecordBatch;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use object_store::ObjectStore;
-use rebundle_columnar::{Error, FileWriter, Io, WriteOptions};
+use rebundle_columnar::{Error, FileWriter, Io, MinEntries, WriteOptions};
 use rebundle_model::job::DataFile;
 use rebundle_model::plan::RunPlan;
 use rebundle_model::{BlockRange, layout};
 
-use super::LeasedTask;
+use super::{LeasedTask, Loaded};
 use crate::Fault;
 
 /// Where a consumer writes.
@@ -29,6 +29,7 @@ pub struct Output {
 pub struct Files {
     pub output: Output,
     plan: Arc<RunPlan>,
+    min_entries: MinEntries,
     blocks: BlockRange,
     /// What their keys begin with.
     prefix: String,
@@ -41,11 +42,13 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn new(lease: &LeasedTask, at: usize, plan: &Arc<RunPlan>, output: Output) -> Self {
+    pub fn new(lease: &LeasedTask, at: usize, run: &Loaded, output: Output) -> Self {
+        let plan = &run.plan;
         let folder = layout::attempt(plan.target, &lease.attempt(at));
         Self {
             output,
             plan: Arc::clone(plan),
+            min_entries: run.min_entries.clone(),
             blocks: lease.task.bundle.blocks(),
             prefix: format!("{folder}/{}", lease.file_prefix),
             open: None,
@@ -75,7 +78,8 @@ impl Files {
             early => format!("{}{since}_{early}.parquet", self.prefix),
         };
         let store = Arc::clone(&self.output.store);
-        Ok(FileWriter::new(store, key, &options)?.with_io(self.output.io.clone()))
+        let file = FileWriter::new(store, key, &options)?.with_io(self.output.io.clone());
+        Ok(file.with_min_entries(self.min_entries.clone()))
     }
 
     pub fn held(&self) -> usize {

@@ -220,7 +220,8 @@ pub fn order_within(
         for (word, row) in tied.iter_mut() {
             *word = first_word(&key(*row)[agreed..]);
         }
-        tied.sort_unstable();
+        // As one number, they are compared without a branch.
+        tied.sort_unstable_by_key(|(word, row)| u128::from(*word) << 32 | u128::from(*row));
         for same in tied.chunk_by(|a, b| a.0 == b.0) {
             // No key is a prefix of another, so these all end in this word, or none does.
             if same.len() > 1 && key(same[0].1).len() > agreed + 8 {

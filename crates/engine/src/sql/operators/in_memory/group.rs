@@ -1,5 +1,6 @@
 //! `GROUP BY` for one step: rows are numbered by their keys, and each aggregate takes one pass.
 
+use std::cell::OnceCell;
 use std::iter::zip;
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use rebundle_kernels::NULL;
 use rebundle_kernels::keys::{KeyTable, is_key};
 
 use super::held::Held;
+use super::totals::Totals;
 use super::{Node, Step, encode_order};
 use crate::batches::assemble;
 
@@ -69,9 +71,14 @@ impl Aggregate {
         if self.is_distinct {
             counted = Some(firsts(groups.table, &arguments, counted, step)?);
         }
+        let own =
+            Totals { function: &self.function, groups: groups.table, counted: counted.as_ref() };
+        if let Some(totals) = arguments.first().and_then(|it| own.of(it)) {
+            return Ok(totals);
+        }
         let counted = counted.map(|it| BooleanArray::new(it, None));
         let mut totals = self.function.create_groups_accumulator()?;
-        totals.update_batch(&arguments, &groups.numbers, counted.as_ref(), groups.len())?;
+        totals.update_batch(&arguments, groups.numbers(), counted.as_ref(), groups.len())?;
         totals.evaluate(EmitTo::All)
     }
 
@@ -92,7 +99,7 @@ impl Aggregate {
         let wants_last = self.function.fun().name() == "last_value";
         let mut ends = vec![NULL; groups.len()];
         for row in counted.set_indices() {
-            let end = &mut ends[groups.numbers[row]];
+            let end = &mut ends[groups.table.numbers[row] as usize];
             if *end == NULL || (order.row(row) < order.row(*end as usize)) != wants_last {
                 *end = row as u32;
             }
@@ -123,11 +130,15 @@ fn firsts(
 
 struct Groups<'a> {
     table: &'a KeyTable,
-    /// The table's, as DataFusion wants them.
-    numbers: Vec<usize>,
+    numbers: OnceCell<Vec<usize>>,
 }
 
 impl Groups<'_> {
+    /// The table's, as DataFusion wants them.
+    fn numbers(&self) -> &[usize] {
+        self.numbers.get_or_init(|| self.table.numbers.iter().map(|it| *it as usize).collect())
+    }
+
     fn len(&self) -> usize {
         self.table.firsts.len()
     }
@@ -141,8 +152,7 @@ impl Group {
         }
         let keys = rows.project(&(0..self.keys).collect_vec())?;
         let table = step.number(keys.columns())?;
-        let numbers = table.keys.numbers.iter().map(|it| *it as usize).collect();
-        let groups = Groups { table: &table.keys, numbers };
+        let groups = Groups { table: &table.keys, numbers: OnceCell::new() };
         let Held { batch: keys, memory } = Held::gather(&keys, &table.keys.firsts, &step.memory)?;
         let mut columns = keys.columns().to_vec();
         for aggregate in &self.aggregates {

@@ -10,6 +10,7 @@ mod lower;
 mod stock;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod unnest;
 mod wanted;
 mod window;

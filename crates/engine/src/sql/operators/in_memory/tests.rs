@@ -110,6 +110,8 @@ fn queries() -> Vec<String> {
         "SELECT block_number, max_by(name, id) AS x, min_by(hash, id) FILTER (WHERE n > 2) AS y,
                 last_value(n ORDER BY id) AS z FROM a GROUP BY 1",
         "SELECT block_number, array_agg(n ORDER BY id DESC) AS l FROM a GROUP BY 1",
+        "SELECT block_number, hash, min(n) AS a, max(-id) AS b, max(n) FILTER (WHERE id % 3 = 0) AS c,
+                sum(id) AS d, sum(n::DECIMAL(38, 2)) AS e FROM a GROUP BY 1, 2",
         "SELECT DISTINCT block_number, hash FROM a",
         "SELECT DISTINCT ON (block_number, hash) * FROM a ORDER BY block_number, hash, id DESC",
         "SELECT id, lag(name, 1, 'none') OVER w AS l, sum(n) OVER w AS s, count(*) OVER (PARTITION BY block_number) AS c,
