@@ -6,11 +6,14 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::compute::{cast, concat, nullif, take};
 use arrow::datatypes::DataType;
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
 use parquet::basic::{Compression, Encoding, ZstdLevel};
+use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use rebundle_columnar::{Footer, conform, target_schema};
+use rebundle_columnar::{FileWriter, Footer, MinEntries, conform, target_schema};
 
 use crate::reader::stock_read;
 use crate::support::{own_file, stock_file, write_options};
@@ -188,4 +191,27 @@ async fn a_chunk_changes_its_encoding_with_its_values() {
     };
     assert!(has(1, Encoding::RLE_DICTIONARY) && has(1, Encoding::DELTA_BYTE_ARRAY));
     assert!(has(2, Encoding::RLE_DICTIONARY) && !has(2, Encoding::DELTA_BYTE_ARRAY));
+}
+
+#[tokio::test]
+async fn a_later_file_keeps_its_dictionary_only_while_values_come_back() {
+    let addresses = KINDS[1].1(&mut ChaCha8Rng::seed_from_u64(1), 9000);
+    let has_dictionary = async |rows: u32, distinct: u32, learnt: &MinEntries| {
+        let picks = UInt32Array::from_iter_values((0..rows).map(|row| row % distinct));
+        let batch = table(vec![take(&addresses, &picks, None).unwrap()]);
+        let (store, options) = (Arc::new(InMemory::new()), write_options(&batch, 24 << 20));
+        let writer = FileWriter::new(store.clone(), "file".into(), &options).unwrap();
+        let mut writer = writer.with_min_entries(learnt.clone());
+        writer.write(&batch).await.unwrap();
+        writer.finish().await.unwrap();
+        let file = store.get(&"file".into()).await.unwrap().bytes().await.unwrap();
+        let metadata = ParquetMetaDataReader::new().parse_and_finish(&file).unwrap();
+        metadata.row_group(0).column(1).dictionary_page_offset().is_some()
+    };
+    let learnt = MinEntries::default();
+    assert!(!has_dictionary(4000, 5000, &learnt).await);
+    assert!(has_dictionary(40_000, 5000, &learnt).await);
+    assert!(has_dictionary(4000, 5000, &learnt).await, "its first values alone made it give up");
+    has_dictionary(9000, 9000, &learnt).await;
+    assert!(!has_dictionary(4000, 5000, &learnt).await);
 }

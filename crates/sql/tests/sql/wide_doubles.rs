@@ -148,3 +148,13 @@ async fn a_double_that_is_rounded_already_fails_where_that_matters() {
     expect("1000 * 1e18 AS x", &[(&format!("{ether} = x AND {ether} >= x"), "true")]).await;
     expect("avg(next) OVER () AS x", &[("next > x", "false")]).await;
 }
+
+#[tokio::test]
+async fn a_difference_is_exact_in_small_large_and_null_rows_of_one_batch() {
+    let sql = "SELECT n, uint256_to_double(to_uint256(a)) - 2 * uint256_to_double(to_uint256(b)) FROM (VALUES
+        (1, '200000000000000000001', '100000000000000000000'), (2, NULL, '1'), (3, '4', '2'),
+        (4, '680564733841876926926749214863536422915', '340282366920938463463374607431768211456'),
+        (5, '170141183460469231731687303715884105727', '85070591730234615865843651857942052866'),
+        (6, '7', '9')) v(n, a, b)";
+    assert_eq!(answer(sql).await, "1|1.0 2|null 3|0.0 4|3.0 5|-5.0 6|-11.0");
+}
