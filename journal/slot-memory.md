@@ -48,6 +48,21 @@ rows. Block-local functions rarely get there, as they take few blocks at a time.
   saved 45 to 65 MiB, and took 1.6 times the CPU on the dozen and twice on transfers. Its defaults
   stay.
 
+## A hundred models on one scan
+
+In `bench/run day` (16 bundles of 250,000 logs, 11 million prices, four slots), slots were killed for memory. By sampling, a slot's live heap was
+287 MB, of which open outputs took 105. With freed pages it was 385, and the code that had planned the queries mapped 125 more.
+
+So a slot now unmaps its idle code above three quarters of its limit, and returns freed pages at once above five sixths. A crowd's plans count
+against what it fetches ahead. Before and after, with the [other changes](runs-of-keys.md) of that time, on a busy machine:
+
+| | Slots killed in two runs | CPU s | GB read |
+|---|--:|--:|--:|
+| Before | 6 or 7 | 78, and once 43 | 18 to 21, and once 2.7 |
+| After | 1 | 38 | 1.9 |
+
+The Polars pool took 124 CPU s. Peaks are still 490 to 505 MB, so the margin is thin. A killed slot's work is done again.
+
 ## Still open
 
 A constant list is built while planning, and copied. That is the 443 MiB above, and one a little
