@@ -2,10 +2,10 @@
 
 ## The problem
 
-Twelve mixed models at once are the main job, and 0.7.0 led a pool of Polars processes by less than was aimed for.
+Twelve mixed models at once are the main job, and c8d73a50 led a pool of Polars processes by less than was aimed for.
 These figures are of 16 bundles (6 in hex) on four cores of a busy machine, where one binary's CPU time varied by 20 to 40%.
 
-| 0.7.0 | CPU s | The pool's | Lead |
+| c8d73a50 | CPU s | The pool's | Lead |
 |---|--:|--:|--:|
 | `mixed`, binary | 13.3 to 13.8 | 29 | 2.1× |
 | `mixed`, hex | 5.9 | 14.4 | 2.4× |
