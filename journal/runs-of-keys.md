@@ -26,10 +26,19 @@ No change was timed alone. Shares are of `perf`'s samples.
 | `KeyTable` finds runs of equal keys first, then hashes and probes a tile of their heads | 10% to 8.5% of `analysts`. Still 8% of `mixed`: about 13 ns a run |
 | Common casts on dense columns (`quick_cast`), and `unnest` in memory | 7.5% of `analysts` left the profile |
 | The digest fetches ahead | 4.9% to 3.5% of `mixed` |
-| A run's files share what they learn of a dictionary's size | Spares writing a row group twice, which took 17% of `decoder_tokens` |
+| A run's files share what they learn of a dictionary's size | Meant to spare writing a row group twice, which took 17% of `decoder_tokens`. Its join still adds 79% of CPU time, against 81% |
 | Windows sort only their arguments; dense `CASE`, `substr`, `sum`, `min` and `max`; exact doubles in 128 bits; our own run-length encoder | Not told apart |
 
-AB
+To cancel the noise, c8d73a50 and 7d868cef ran at the same time on the same six cores, with three slots each. CPU time after ÷ before, in three pairs:
+
+| | Binary | Hex |
+|---|--:|--:|
+| `mixed` | 0.94 to 1.00 | 0.99 to 1.00 |
+| `analysts` | 0.84 to 0.88 | |
+| `realistic` | 0.93 to 0.95 | 0.93 to 1.02 |
+| Two other dozens, written for this work | 0.87 to 0.95 | |
+
+So the main job gained a few per cent, and hex about nothing.
 
 ## Wrong guesses
 
