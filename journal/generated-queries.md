@@ -115,6 +115,19 @@ Seeds from 110000 add regrouped joins, as-of joins and a `WITH` that is read twi
 After those fixes, 7ab7379a answered 30,000 more, on ten seeds from each thousand from 1300000 to 1305000. Of them, 4,030 were refused,
 465 failed a bundle, and [one was wrong](bugs/limit-over-unnested-sorted-rows-is-read-twice.md).
 
+## Models over a chain
+
+A few dozen rows never reach the paths for large data. So seeds from 3000000000 (`--chains`) make a small chain, binary or hex, with recorded
+filters and 648,000 prices, and ask 125 models in one scan. The report counts wide scans and spared bundles, but not lookups that were read by the period.
+
+| Seeds | Built from | Queries | In a wide scan | With a spared bundle | Wrong rows |
+|---|---|--:|--:|--:|--:|
+| 3000770000 to 3000770002 | Shortly before a10ba967 | 750 | 613 | 85 | 0 |
+| 3000780000 to 3000780002 | The same, and each also through a cluster of 7d868cef | 375 | 373 | 61 | 0 |
+
+The driver refused 15 of them, which name a table that it had not bound. The two that were examined name a lookup that the plan does not need, which a cluster
+binds all the same. The driver now does too.
+
 ## Upstream's fixes
 
 DataFusion's log was read from 56.1.0 to 8f28f3ed3e, with the open pull requests from 24500 to 29035. Most were judged by their titles.
@@ -137,6 +150,6 @@ Fixes to spilling, dictionaries and file statistics were not tried.
 
 ## What it does not reach
 
-Spills and more than a few dozen rows; recursion; columns of structs, maps or words; and whether a
+Spills and large bundles; recursion; columns of structs, maps or words; and whether a
 refusal was needed. Seeds from 60000 make structs, maps, 256-bit numbers, local times and spellings of an address inside expressions. About one query in 250 is valid, and refused in
 DataFusion's words or misleadingly. `--error` shrinks those.

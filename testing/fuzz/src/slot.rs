@@ -132,7 +132,14 @@ impl Slot {
             block_column: BLOCK_COLUMN.into(),
             submitted_at: NOW,
         })))?;
-        let FromSlot::Footprints(read) = self.next()? else { bail!("the slot gave no footprints") };
+        let FromSlot::Footprints(mut read) = self.next()? else {
+            bail!("the slot gave no footprints")
+        };
+        if let Ok(read) = &mut read {
+            // As on a cluster, a lookup is bound even if the plan does not need it.
+            let lookups = used.iter().filter(|it| it.pin.is_lookup());
+            read.whole.extend(lookups.map(|it| it.pin.name.clone()));
+        }
         let own = used.iter().map(|it| it.pin.name.clone()).collect();
         Ok(read.unwrap_or(Footprints {
             own,
