@@ -124,8 +124,11 @@ filters and 648,000 prices, and ask 125 models in one scan. The report counts wi
 |---|---|--:|--:|--:|--:|
 | 3000770000 to 3000770002 | Shortly before a10ba967 | 750 | 613 | 85 | 0 |
 | 3000780000 to 3000780002 | The same, and each also through a cluster of 7d868cef | 375 | 373 | 61 | 0 |
+| 3000790000 to 3000790002 | 7d868cef | 375 | 374 | 49 | 0 |
 
-The driver refused 15 of them, which name a table that it had not bound. The two that were examined name a lookup that the plan does not need, which a cluster
+Seeds 7700000, 7700001 and 7710000 to 7710002 gave 1,750 ordinary queries, and none was wrong.
+
+The driver refused 15 of the first 1,125, which name a table that it had not bound. The two that were examined name a lookup that the plan does not need, which a cluster
 binds all the same. The driver now does too.
 
 ## Upstream's fixes
