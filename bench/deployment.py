@@ -151,9 +151,9 @@ class Proxy:
 class Deployment(contextlib.ExitStack):
     """A store, two catalogs, two schedulers, and workers that each have a slot for each core."""
 
-    def __init__(self, options: Options, proxied: Sequence[str] = ()) -> None:
+    def __init__(self, options: Options, proxied: Sequence[str] = (), **emulation: int) -> None:
         super().__init__()
-        self.options, self.proxied = options, proxied
+        self.options, self.proxied, self.emulation = options, proxied, emulation
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         self.small_runs, self.seconds = 0, 0.0
         self.spent: dict[str, float] = {}
@@ -187,7 +187,7 @@ class Deployment(contextlib.ExitStack):
             **{f"private_{key}": value for key, value in state.items()},
             **{f"read_only_{key}": value for key, value in reader.items()},
         )
-        (self.dir / "store.toml").write_text(settings)
+        (self.dir / "store.toml").write_text(f"{settings}[emulation]\n{toml(**self.emulation)}")
         place = {"endpoint": self.store, "region": "us-east-1"}
         (self.dir / "stores.toml").write_text(
             f"[store]\n{toml(bucket='data', **place, **data)}"

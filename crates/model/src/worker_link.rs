@@ -152,11 +152,17 @@ pub struct Progress {
     pub store_wait_ms: u64,
 }
 
-/// How much longer some reads and uploads have taken than their bytes need.
+/// A read or an upload, and how long it has taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StoreDelay {
-    pub mean_ms: u64,
-    pub transfers: u32,
+pub struct Transfer {
+    pub bytes: u64,
+    pub ms: u64,
+    pub has_ended: bool,
+}
+
+impl Transfer {
+    /// One that is still under way counts once it is this late, since it may go on for long.
+    pub const OVERDUE_MS: u64 = 500;
 }
 
 /// What a slot says about its task. The worker passes it on.
@@ -179,7 +185,7 @@ pub enum Report {
     /// How the latest transfers of the task's slot have gone.
     Transferred {
         task: TaskId,
-        delay: StoreDelay,
+        transfers: Vec<Transfer>,
     },
     /// An attempt's last word. Whatever it did not report is free to lease again.
     Ended {

@@ -38,7 +38,7 @@ pub use self::create::{Creation, create, create_anew, create_marked};
 pub use self::credentials::{
     BRIEF_KEYS_LAST, Lender, borrow_keys, brief_keys, current_keys, for_borrower, lend_keys,
 };
-pub use self::delays::take_delays;
+pub use self::delays::take_transfers;
 pub use self::error::{
     ErrorKind, Missing, Refusal, cause, cause_of_answer, says_expired, says_full,
 };

@@ -13,7 +13,7 @@ use object_store::client::{HttpError, HttpErrorKind, HttpResponseBody};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::delays::Transfer;
+use crate::delays::Stopwatch;
 use crate::hedge::{Hedging, Rescue};
 
 /// What AWS advises for small requests.
@@ -111,7 +111,7 @@ pub struct Read {
     pub path: String,
     pub sent_at: Instant,
     pub caller_resumes: bool,
-    pub transfer: Option<Transfer>,
+    pub transfer: Option<Stopwatch>,
     pub rescue: Rescue,
     pub latency: Arc<Latency>,
     pub hedging: Arc<Hedging>,
@@ -167,7 +167,7 @@ impl WatchedBody {
         }
         if is_end {
             blend(&mut latency.0.lock().gap_seconds, self.longest_wait.as_secs_f64());
-            transfer.take().into_iter().for_each(Transfer::succeed);
+            transfer.take().into_iter().for_each(Stopwatch::succeed);
         }
     }
 }

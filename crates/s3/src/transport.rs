@@ -23,7 +23,7 @@ use object_store::client::{
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::delays::Transfer;
+use crate::delays::Stopwatch;
 use crate::error::{ErrorKind, is_definite, is_spoiled_in_transit};
 use crate::hedge::{Hedging, Rescue};
 use crate::read::Resumed;
@@ -108,7 +108,7 @@ impl HttpService for Transport {
         let prefix = self.connector.prefix_of(&request);
         let sent_at = self.throttle.wait_for_turn(&prefix).await;
         let uploaded = (request.method() == "PUT").then(|| request.body().content_length() as u64);
-        let transfer = uploaded.or(range_bytes(&request)).map(Transfer::begin);
+        let transfer = uploaded.or(range_bytes(&request)).map(Stopwatch::begin);
         let mut reply = self.send_hedged(&request).await.map_err(|error| match error.kind() {
             HttpErrorKind::Connect => error,
             // This is the kind of error that the client never retries.
@@ -144,7 +144,7 @@ impl HttpService for Transport {
             };
             Ok(reply.map(|body| HttpResponseBody::new(WatchedBody::new(body, read))))
         } else {
-            transfer.into_iter().for_each(Transfer::succeed);
+            transfer.into_iter().for_each(Stopwatch::succeed);
             Ok(reply)
         }
     }

@@ -73,6 +73,7 @@ struct Backend {
     bytes_per_second: f64,
     /// When it will have carried what it has been given.
     free_at: Mutex<Instant>,
+    carried: Counter,
 }
 
 impl Emulator {
@@ -83,10 +84,19 @@ impl Emulator {
         let backend = |place| {
             let factor = if place == 0 { settings.slow_backend_factor.max(1) } else { 1 };
             let bytes_per_second = each / f64::from(factor);
-            Arc::new(Backend { bytes_per_second, free_at: Instant::now().into() })
+            Arc::new(Backend {
+                bytes_per_second,
+                free_at: Instant::now().into(),
+                carried: Counter::default(),
+            })
         };
         let backends = (0..count).map(backend).collect();
         Self { settings, first_byte, tokens, backends, throttled }
+    }
+
+    /// The bytes that the backend which may be slow has carried, if it has a rate.
+    pub fn first_backend_bytes(&self) -> Counter {
+        self.backends[0].carried.clone()
     }
 
     fn backend_of(&self, request: &Request) -> &Arc<Backend> {
@@ -166,6 +176,7 @@ impl Emulator {
             }
             if total > 0.0 {
                 let on_the_wire = Duration::from_secs_f64(chunk.len() as f64 / total);
+                backend.carried.inc_by(chunk.len() as u64);
                 let mut free_at = backend.free_at.lock();
                 *free_at = (*free_at).max(Instant::now() - SLACK) + on_the_wire;
                 due = due.max(*free_at);

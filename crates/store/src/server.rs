@@ -167,6 +167,8 @@ fn routes(config: &Config, backend: Backend, readers: Box<dyn S3Auth>) -> Router
     metrics.register("throttled", "Requests answered with 503", emulator.throttled.clone());
     metrics.register("sent_bytes", "Object bytes sent", backend.sent_bytes.clone());
     metrics.register("received_bytes", "Object bytes received", backend.received_bytes.clone());
+    let meaning = "Bytes of bodies to and from the first of the emulated backends";
+    metrics.register("first_backend_bytes", meaning, emulator.first_backend_bytes());
     let metrics = Arc::new(metrics);
 
     let mut keys = SimpleAuth::from_single(&config.access_key, config.secret_key.expose());

@@ -231,8 +231,8 @@ impl LeasedTask {
     }
 
     pub fn note_delays(&self) {
-        if let Some(delay) = rebundle_s3::take_delays() {
-            self.say_while_live(Report::Transferred { task: self.task.id, delay });
+        if let Some(transfers) = rebundle_s3::take_transfers() {
+            self.say_while_live(Report::Transferred { task: self.task.id, transfers });
         }
     }
 

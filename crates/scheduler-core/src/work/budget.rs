@@ -6,11 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use rebundle_model::worker_link::StoreDelay;
+use rebundle_model::worker_link::Transfer;
 use rebundle_model::{TaskId, Tick};
 
 use super::fleet::Task;
-use super::window::{LEAST_BYTES, Measure, Window};
+use super::window::{Held, LEAST_BYTES, Measure, Window};
 use crate::Scheduler;
 use crate::run::Run;
 
@@ -21,8 +21,6 @@ const SMALL_PART: f64 = 0.25;
 const LEAST_SMALL_BYTES: f64 = 2.0 * LEAST_BYTES;
 /// A task that mostly computes is not charged after this long. A shorter one will upload too soon.
 const LONG_MS: u64 = 2000;
-/// One reads, one computes and one uploads. With fewer, the store would be idle at times.
-const LEAST_TASKS: u64 = 3;
 const MAX_BACKUPS: usize = 256;
 
 #[derive(Default)]
@@ -37,8 +35,7 @@ pub(super) struct Budget {
 #[derive(Default)]
 struct Flow {
     window: Window,
-    held: u64,
-    tasks: u64,
+    held: Held,
     backups: usize,
     /// How many there may be in a queue, beyond one. It grows while they win.
     more_backups: usize,
@@ -55,13 +52,11 @@ struct Load {
 
 impl Flow {
     fn is_far_over(&self) -> bool {
-        self.window.is_draining()
-            && self.window.bytes().is_some_and(|bytes| self.held as f64 > 1.25 * bytes)
+        self.window.is_far_under(self.held)
     }
 
     fn has_room(&self) -> bool {
-        self.tasks < LEAST_TASKS
-            || self.window.bytes().is_none_or(|bytes| (self.held as f64) < bytes)
+        self.window.has_room(self.held)
     }
 }
 
@@ -75,9 +70,9 @@ impl Budget {
             change(&mut self.small_held);
         }
         for flow in [&mut self.store, self.scans.entry(load.scan).or_default()] {
-            change(&mut flow.held);
-            flow.tasks = if counts { flow.tasks + 1 } else { flow.tasks - 1 };
-            flow.window.note_room(now, flow.has_room());
+            change(&mut flow.held.bytes);
+            flow.held.tasks = if counts { flow.held.tasks + 1 } else { flow.held.tasks - 1 };
+            flow.window.note_held(now, flow.held);
         }
     }
 
@@ -109,7 +104,7 @@ impl Budget {
         };
         let small_share = (window * SMALL_PART).max(LEAST_SMALL_BYTES);
         // One scan whose tasks are stuck keeps only half of the window from the others.
-        let against_others = |flow: &Flow| (flow.held as f64).min(window / 2.0);
+        let against_others = |flow: &Flow| (flow.held.bytes as f64).min(window / 2.0);
         own.is_none_or(Flow::has_room)
             && (is_small && (self.small_held as f64) < small_share
                 || own.map_or(0.0, against_others) < window / 2.0
@@ -138,16 +133,16 @@ impl Scheduler {
         budget.count(id, true, self.now.tick);
     }
 
-    pub(super) fn on_store_delay(&mut self, task: TaskId, delay: StoreDelay) {
+    pub(super) fn on_transfers(&mut self, task: TaskId, transfers: &[Transfer]) {
         // The stragglers of a run that is ending must not slow the start of the next one.
         let is_wanted = self.active.iter().any(|id| self.scans.needed_by(&self.runs[id]) > 0);
         let Budget { store, scans, tasks, .. } = &mut self.fleet.budget;
-        let scan = tasks.get(&task).and_then(|load| scans.get_mut(&load.scan));
-        for (flow, measure) in
-            [(scan, Measure::Mean), (is_wanted.then_some(store), Measure::Median)]
-        {
-            let Some(flow) = flow else { continue };
-            flow.window.note(self.now.tick, delay, flow.held as f64, measure);
+        if is_wanted {
+            store.window.note(self.now.tick, transfers, store.held, Measure::Median);
+        }
+        if let Some(scan) = tasks.get(&task).and_then(|load| scans.get_mut(&load.scan)) {
+            scan.window.put_up_with(store.window.baseline());
+            scan.window.note(self.now.tick, transfers, scan.held, Measure::Mean);
         }
     }
 
@@ -160,7 +155,10 @@ impl Scheduler {
             fleet.budget.count(*id, !computes && !fleet.workers[&task.worker].silent, now);
         }
         let seats = || self.active.iter().filter_map(|id| self.runs[id].seat);
-        fleet.budget.scans.retain(|id, flow| flow.held > 0 || seats().any(|it| it.group == *id));
+        fleet
+            .budget
+            .scans
+            .retain(|id, flow| flow.held.bytes > 0 || seats().any(|it| it.group == *id));
     }
 
     /// Otherwise a window that has just closed would wait for two tasks on every slot.

@@ -4,6 +4,7 @@
 //! mistake about time, load or cost anywhere else in here can change an answer.
 
 mod arrivals;
+mod baseline;
 mod budget;
 mod crews;
 mod dispatch;

@@ -53,8 +53,8 @@ impl Scheduler {
                 self.fleet.on_uploading(id, task, self.now.tick)
             }
             ToScheduler::Report(Report::Throttled { task }) => self.on_throttled(task),
-            ToScheduler::Report(Report::Transferred { task, delay }) => {
-                self.on_store_delay(task, delay)
+            ToScheduler::Report(Report::Transferred { task, transfers }) => {
+                self.on_transfers(task, &transfers)
             }
             ToScheduler::Report(Report::Ended { attempt, ending }) => {
                 self.for_run(attempt.job.run.clone(), |it| it.on_ended(id, &attempt, ending));

@@ -107,3 +107,22 @@ fn a_stall_at_the_end_of_one_run_does_not_slow_the_next() {
     world.submit(Ask::new("next").only(6..1000));
     assert!(world.until(|world| under_way(world, &(6..1000)) >= 64) < 500);
 }
+
+#[test]
+fn a_store_whose_connections_are_each_slow_gets_every_slot_and_at_once_in_the_next_run() {
+    let mut world = world(5000);
+    // A megabyte a second.
+    let ms = |bundle| [2000, 10, 400, 100, 4000][bundle as usize % 5];
+    world.functions.transfer_bytes = Box::new(move |bundle| 1000 * ms(bundle));
+    world.functions.store_delay_ms = Box::new(move |bundle| Some(ms(bundle)));
+    world.functions.lead_in_ms = Box::new(move |bundle| 500 + ms(bundle));
+    for (run, bundles, settles_ms) in [("first", 0..3000, 30_000), ("next", 3000..5000, 500)] {
+        world.submit(Ask::new(run).only(bundles.clone()));
+        world.pass(settles_ms);
+        for _ in 0..200 {
+            assert!(under_way(&world, &bundles) >= 60, "{run}: {}", under_way(&world, &bundles));
+            world.pass(100);
+        }
+        world.finish(run);
+    }
+}

@@ -9,8 +9,8 @@ use rebundle_model::inspection_link::{Encoded, Inspected};
 use rebundle_model::job::DataFile;
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{
-    Ending, Failure, Hello, Holding, Progress, Report, SpanResult, Staged, StoreDelay, Task,
-    ToScheduler, ToWorker,
+    Ending, Failure, Hello, Holding, Progress, Report, SpanResult, Staged, Task, ToScheduler,
+    ToWorker, Transfer,
 };
 use rebundle_model::{AttemptId, JobId, RunId, Span, WorkerId, layout};
 use rebundle_scheduler_core::LinkId;
@@ -36,6 +36,8 @@ pub struct Functions {
     pub first_step: Option<u64>,
     /// What a running task says of its transfers at each heartbeat, by its bundle.
     pub store_delay_ms: Box<dyn Fn(u64) -> Option<u64>>,
+    /// The size of those.
+    pub transfer_bytes: Box<dyn Fn(u64) -> u64>,
     /// How an attempt ends in place of reporting, given whether its task is shared.
     pub fate: Box<Fate>,
     /// Whether a job copies its rows, or gives none.
@@ -54,6 +56,7 @@ impl Default for Functions {
             lead_in_ms: Box::new(|_| 0),
             first_step: None,
             store_delay_ms: Box::new(|_| None),
+            transfer_bytes: Box::new(|_| 0),
             fate: Box::new(|_, _| None),
             gives_rows: Box::new(|_| true),
             row_digest: None,
@@ -276,9 +279,10 @@ impl Worker {
             let started = self.held.iter().filter(|held| held.started.is_some());
             self.outbox.push(ToScheduler::Heartbeat(started.clone().map(progress).collect()));
             self.outbox.extend(started.filter_map(|held| {
-                let mean_ms = (functions.store_delay_ms)(held.task.bundle.0)?;
-                let (task, delay) = (held.task.id, StoreDelay { mean_ms, transfers: 4 });
-                Some(ToScheduler::Report(Report::Transferred { task, delay }))
+                let ms = (functions.store_delay_ms)(held.task.bundle.0)?;
+                let transfer = |bytes| Transfer { bytes, ms, has_ended: true };
+                let transfers = vec![transfer((functions.transfer_bytes)(held.task.bundle.0)); 4];
+                Some(ToScheduler::Report(Report::Transferred { task: held.task.id, transfers }))
             }));
         }
         let finishes = self.held.iter().take(self.slots).map(|held| {
