@@ -9,7 +9,6 @@ import contextlib
 import os
 import shutil
 import signal
-import statistics
 import tempfile
 import threading
 import time
@@ -84,7 +83,8 @@ class Trial(Deployment):
         report(f"{name}.workers_read", self.spent["read"], "MB")
         report(f"{name}.redone", sum(it["redone_ms"] for it in works or []) / 1000, "slot s")
         for figure, values in zip(("busy", "wanted"), zip(*looks, strict=True), strict=True):
-            report(f"{name}.{figure}_slots_median", statistics.median(values))
+            tenths = (values[len(values) * n // 10] for n in range(10))
+            report(f"{name}.{figure}_slots", " ".join(f"{it:.0f}" for it in tenths), "by tenths")
         return self.seconds
 
     def verify(self, *names: str) -> dict[str, float]:

@@ -152,6 +152,14 @@ pub struct Progress {
     pub store_wait_ms: u64,
 }
 
+/// A slot's reads and uploads since its last report.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transfers {
+    pub sample: Vec<Transfer>,
+    /// By all that have ended.
+    pub moved_bytes: u64,
+}
+
 /// A read or an upload, and how long it has taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transfer {
@@ -185,7 +193,7 @@ pub enum Report {
     /// How the latest transfers of the task's slot have gone.
     Transferred {
         task: TaskId,
-        transfers: Vec<Transfer>,
+        transfers: Transfers,
     },
     /// An attempt's last word. Whatever it did not report is free to lease again.
     Ended {

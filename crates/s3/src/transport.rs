@@ -133,6 +133,7 @@ impl HttpService for Transport {
             crate::etags::mark(&mut reply);
             let length = reply.headers().get("content-length");
             let length = length.and_then(|it| it.to_str().ok()?.parse::<u64>().ok());
+            transfer.as_ref().zip(length).inspect(|(transfer, bytes)| transfer.resize(*bytes));
             let read = Read {
                 path: request.uri().path().to_owned(),
                 sent_at,

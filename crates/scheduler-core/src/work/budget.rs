@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use rebundle_model::worker_link::Transfer;
+use rebundle_model::worker_link::Transfers;
 use rebundle_model::{TaskId, Tick};
 
 use super::fleet::Task;
-use super::window::{Held, LEAST_BYTES, Measure, Window};
+use super::round::Measure;
+use super::window::{Held, LEAST_BYTES, Window};
 use crate::Scheduler;
 use crate::run::Run;
 
@@ -21,6 +22,8 @@ const SMALL_PART: f64 = 0.25;
 const LEAST_SMALL_BYTES: f64 = 2.0 * LEAST_BYTES;
 /// A task that mostly computes is not charged after this long. A shorter one will upload too soon.
 const LONG_MS: u64 = 2000;
+/// A scan that holds this part of all that is under way needs no window beside the store's.
+const MOST_PART: f64 = 0.75;
 const MAX_BACKUPS: usize = 256;
 
 #[derive(Default)]
@@ -82,10 +85,9 @@ impl Budget {
         }
     }
 
-    /// The scan of a task that waits for a store which has a queue.
-    fn queue_of(&self, id: TaskId) -> Option<&Flow> {
-        let scan = self.scans.get(&self.tasks.get(&id).filter(|load| load.counts)?.scan)?;
-        scan.window.bytes().or(self.store.window.bytes()).map(|_| scan)
+    /// The scan of a task that waits for the store.
+    fn flow_of(&self, id: TaskId) -> Option<&Flow> {
+        self.scans.get(&self.tasks.get(&id).filter(|load| load.counts)?.scan)
     }
 
     pub fn remove(&mut self, id: TaskId, task: &Task, now: Tick) {
@@ -133,7 +135,7 @@ impl Scheduler {
         budget.count(id, true, self.now.tick);
     }
 
-    pub(super) fn on_transfers(&mut self, task: TaskId, transfers: &[Transfer]) {
+    pub(super) fn on_transfers(&mut self, task: TaskId, transfers: &Transfers) {
         // The stragglers of a run that is ending must not slow the start of the next one.
         let is_wanted = self.active.iter().any(|id| self.scans.needed_by(&self.runs[id]) > 0);
         let Budget { store, scans, tasks, .. } = &mut self.fleet.budget;
@@ -141,8 +143,13 @@ impl Scheduler {
             store.window.note(self.now.tick, transfers, store.held, Measure::Median);
         }
         if let Some(scan) = tasks.get(&task).and_then(|load| scans.get_mut(&load.scan)) {
-            scan.window.put_up_with(store.window.baseline());
-            scan.window.note(self.now.tick, transfers, scan.held, Measure::Mean);
+            // Two windows on the same transfers would spoil each other's trials.
+            let is_most = scan.held.bytes as f64 >= MOST_PART * store.held.bytes as f64;
+            if is_most && store.window.bytes().is_some() {
+                scan.window.forget(self.now.tick);
+            } else {
+                scan.window.note(self.now.tick, transfers, scan.held, Measure::Mean);
+            }
         }
     }
 
@@ -178,12 +185,18 @@ impl Scheduler {
     /// Whether a half of it could start now, and would not only wait beside it.
     pub(super) fn store_bears_a_split(&self, id: TaskId) -> bool {
         let budget = &self.fleet.budget;
-        budget.queue_of(id).is_none()
+        budget
+            .flow_of(id)
+            .is_none_or(|it| it.window.bytes().or(budget.store.window.bytes()).is_none())
             && budget.tasks.get(&id).is_none_or(|load| budget.has_room(load.scan, load.is_small))
     }
 
     /// The fault may be its worker's, so one task in a queue is backed up, and more while that gains.
     pub(super) fn store_bears_a_backup(&self, id: TaskId) -> bool {
-        self.fleet.budget.queue_of(id).is_none_or(|scan| scan.backups <= scan.more_backups)
+        let (budget, now) = (&self.fleet.budget, self.now.tick);
+        budget.flow_of(id).is_none_or(|scan| {
+            scan.backups <= scan.more_backups
+                || !(scan.window.is_slow(now) || budget.store.window.is_slow(now))
+        })
     }
 }

@@ -4,7 +4,6 @@
 //! mistake about time, load or cost anywhere else in here can change an answer.
 
 mod arrivals;
-mod baseline;
 mod budget;
 mod crews;
 mod dispatch;
@@ -22,6 +21,7 @@ mod preempt;
 mod readers;
 mod rebalance;
 mod results;
+mod round;
 mod scan;
 mod sharing;
 mod sources;

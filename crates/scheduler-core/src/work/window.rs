@@ -1,45 +1,41 @@
-//! How many bytes of input may be under way, found from the delay at the store as TCP Vegas does.
+//! How many bytes of input may be under way: as few as keep the store moving all that it can.
 //!
-//! Once a store moves all that it can, more transfers only lengthen its queue, in which small runs
-//! and the state wait too. So the window closes until that queue is short. A delay that fewer
-//! transfers do not shorten is no queue of ours, and goes into the [`Baseline`].
+//! Past that knee, more transfers only lengthen the store's queue, in which small runs and the state
+//! wait too. A delay only suggests a queue, since the store may be distant, partly sick, or busy for
+//! others. So each cut is a trial, and is taken back if the store then moves less.
 
 use std::time::Duration;
 
 use rebundle_model::Tick;
-use rebundle_model::worker_link::Transfer;
+use rebundle_model::worker_link::Transfers;
 
-use super::baseline::{Baseline, Totals};
+use super::round::{Measure, Round};
 
 /// A small run makes about ten trips to the store, one after another.
 const TARGET_MS: f64 = 300.0;
-const ROUND: Duration = Duration::from_millis(200);
-/// A few late transfers are a fault of their own, and hedging's to mend.
-const LEAST_TRANSFERS: usize = 4;
 pub(super) const LEAST_BYTES: f64 = 4e6;
 /// One reads, one computes and one uploads. With fewer, the store would be idle at times.
 const LEAST_TASKS: u64 = 3;
-/// A cut leaves between these parts of what was under way.
+/// A round lasts this many delays, so that few of its transfers began before it or end after it.
+const DELAYS_PER_ROUND: f64 = 2.0;
+const SHORTEST_ROUND: Duration = Duration::from_secs(1);
+const SHORTEST_TRIAL: Duration = Duration::from_secs(2);
+/// The part of the window that a cut leaves. Once one was taken back, they are gentle for a while.
+const SLIGHTEST_CUT: f64 = 0.8;
+const DEEPEST_GENTLE_CUT: f64 = 0.7;
 const DEEPEST_CUT: f64 = 0.25;
-const SLIGHTEST_CUT: f64 = 0.9;
-/// A task uploads long after it was leased, so growth begins at this part a round. It quickens with
-/// the square of the time for which the queue has been short.
-const FIRST_GROWTH: f64 = 0.01;
-const FASTEST_GROWTH: f64 = 0.3;
-/// A delay is foreign if transfers are not twice as fast by the time that this part of the bytes is left.
-const TELLING_PART: f64 = 0.125;
-const TELLING_GAIN: f64 = 2.0;
+/// A cut is harmless if it costs under half of its part, and leaves this part of the rate.
+const LEAST_RATE_LEFT: f64 = 0.85;
+/// A raise begins at this factor, and grows while it gains a third of its part.
+const FIRST_RAISE: f64 = 1.25;
+const GREATEST_RAISE: f64 = 2.0;
+/// While the queue is short, the window grows by this part a round, and by twice as much in the next.
+const FIRST_GROWTH: f64 = 0.1;
+/// The rest between two trials begins at this many rounds, and doubles with each cut that is taken back.
+const FIRST_REST_ROUNDS: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_mins(2);
 /// A window that has held nothing back for this long is forgotten.
 const REMEMBERED: Duration = Duration::from_secs(10);
-
-/// How the slots' reports make one delay.
-#[derive(Clone, Copy)]
-pub(super) enum Measure {
-    /// It is long only if most of the store is slow.
-    Median,
-    /// One slow backend among many lengthens it too.
-    Mean,
-}
 
 /// What is under way.
 #[derive(Clone, Copy, Default)]
@@ -54,49 +50,31 @@ pub(super) struct Window {
     bytes: Option<f64>,
     filled_at: Tick,
     round: Round,
-    /// The delay of the last cut, until the tasks that it left over have ended.
-    draining: Option<Duration>,
-    calm_since: Tick,
-    trial: Option<Trial>,
-    baseline: Baseline,
+    noted_at: Tick,
+    /// Of the last round, and when that ended.
+    delay: (Duration, Tick),
+    step: Step,
+    calm_rounds: i32,
+    rest: Duration,
+    rests_until: Tick,
 }
 
-#[derive(Default)]
-struct Round {
-    began: Tick,
-    /// Each report's mean delay in milliseconds, and how many transfers it is of.
-    delays: Vec<(f64, usize)>,
-    totals: Totals,
-    follows_a_cut: bool,
+#[derive(Clone, Copy, Default)]
+enum Step {
+    #[default]
+    BeforeCut,
+    /// The tasks that a cut left over have yet to end.
+    Draining(Before),
+    Cut(Before),
+    BeforeRaise,
+    Raised(Before),
 }
 
-/// Cuts that are yet to show their worth.
-struct Trial {
-    bytes_before: f64,
-    /// It is counted until the first cut has drained, since a burst's queue shows only as it ends.
-    before: Totals,
-    /// Since the last cut that drained.
-    after: Option<Totals>,
-}
-
-impl Round {
-    fn typical_ms(&mut self, measure: Measure) -> Option<f64> {
-        let all: usize = self.delays.iter().map(|(_, count)| count).sum();
-        if all < LEAST_TRANSFERS {
-            return None;
-        }
-        if let Measure::Mean = measure {
-            let sum: f64 = self.delays.iter().map(|(ms, count)| ms * *count as f64).sum();
-            return Some(sum / all as f64);
-        }
-        self.delays.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        let mut counted = 0;
-        let middle = self.delays.iter().find(|(_, count)| {
-            counted += count;
-            2 * counted >= all
-        });
-        middle.map(|(ms, _)| *ms)
-    }
+#[derive(Clone, Copy)]
+struct Before {
+    bytes: f64,
+    /// For a series of cuts, the rate that they all have to keep.
+    bytes_per_second: f64,
 }
 
 impl Window {
@@ -109,176 +87,215 @@ impl Window {
     }
 
     pub fn is_far_under(&self, held: Held) -> bool {
-        self.draining.is_some() && self.bytes.is_some_and(|it| held.bytes as f64 > 1.25 * it)
+        matches!(self.step, Step::Draining(_))
+            && self.bytes.is_some_and(|it| held.bytes as f64 > 1.25 * it)
     }
 
-    pub fn baseline(&self) -> Baseline {
-        self.baseline
+    /// Whether transfers are slow, be that for a queue or not.
+    pub fn is_slow(&self, now: Tick) -> bool {
+        let (delay, at) = self.delay;
+        self.bytes.is_some() || delay.as_secs_f64() * 1e3 > TARGET_MS && now - at < REMEMBERED
     }
 
-    /// What is no queue for the whole store is none for a part of it.
-    pub fn put_up_with(&mut self, baseline: Baseline) {
-        self.baseline = self.baseline.or_slower(baseline);
+    pub fn forget(&mut self, now: Tick) {
+        let Self { rest, rests_until, delay, .. } = *self;
+        *self = Self { rest, rests_until, delay, round: Round::from(now), ..Self::default() };
     }
 
     pub fn note_held(&mut self, now: Tick, held: Held) {
         if !self.has_room(held) {
             self.filled_at = now;
         } else if self.bytes.is_some() && now - self.filled_at >= REMEMBERED {
-            *self = Self { baseline: self.baseline, ..Self::default() };
-        } else if let Some(delay) = self.draining.take() {
-            // The transfers that end next have still stood in the old queue.
-            let began = now + delay.min(REMEMBERED) / 2;
-            self.round = Round { began, follows_a_cut: true, ..Round::default() };
-            self.trial.iter_mut().for_each(|trial| trial.after = Some(Totals::default()));
+            self.forget(now);
+        } else if let Step::Draining(before) = self.step {
+            self.begin(Step::Cut(before), now);
         }
     }
 
-    pub fn note(&mut self, now: Tick, transfers: &[Transfer], held: Held, measure: Measure) {
+    pub fn note(&mut self, now: Tick, transfers: &Transfers, held: Held, measure: Measure) {
+        // An idle time is no part of a round.
+        if now - std::mem::replace(&mut self.noted_at, now) > SHORTEST_ROUND {
+            self.round = Round::from(now.max(self.round.began));
+        }
         if now < self.round.began {
             return;
         }
-        let (mut sum, mut count) = (0.0, 0);
-        for &transfer in transfers {
-            self.round.totals.add(transfer);
-            if let Some(Trial { before, after, .. }) = &mut self.trial {
-                after.as_mut().unwrap_or(before).add(transfer);
-            }
-            if let Some(ms) = self.baseline.delay_ms(transfer) {
-                (sum, count) = (sum + ms, count + 1);
-            }
+        self.round.add(transfers, held.bytes);
+        let length = now - self.round.began;
+        let delay_ms = (length >= SHORTEST_ROUND).then(|| self.round.delay_ms(measure));
+        let Some(delay_ms) = delay_ms.flatten() else { return };
+        let delay = Duration::from_secs_f64(delay_ms / 1e3);
+        self.delay = (delay, now);
+        let queue_ms = self.round.queue_ms(measure);
+        let queue = queue_ms.unwrap_or(delay_ms) / TARGET_MS;
+        // A burst's delay keeps growing, so its first cut does not wait for a whole round.
+        let is_urgent = queue_ms.is_some() && self.bytes.is_none();
+        if queue > 1.0 && !is_urgent && length < self.trial_length() {
+            return;
         }
-        self.round.delays.extend((count > 0).then(|| (sum / count as f64, count)));
-        if now - self.round.began >= ROUND
-            && let Some(ms) = self.round.typical_ms(measure)
-        {
-            self.baseline.lower_to(&self.round.totals);
-            if ms <= TARGET_MS {
-                self.grow(now, ms / TARGET_MS);
-            } else {
-                self.calm_since = now;
-                if self.draining.is_none() && !self.finds_it_foreign(held) {
-                    self.cut(now, ms, held.bytes as f64);
-                }
-            }
-            self.round = Round { began: now, ..Round::default() };
+        let round = std::mem::replace(&mut self.round, Round::from(now));
+        let is_filled = self.bytes.is_some() && self.filled_at >= round.began;
+        if queue <= 1.0 {
+            self.grow(queue, is_filled);
+        } else {
+            self.calm_rounds = 0;
+            let seen = Before {
+                bytes: round.mean_held_bytes(),
+                bytes_per_second: round.bytes_per_second(now),
+            };
+            self.try_another_size(now, queue, seen, is_filled);
         }
     }
 
     /// `queue` is a part of the target.
-    fn grow(&mut self, now: Tick, queue: f64) {
-        if self.draining.take().is_some() {
-            self.trial.take_if(|trial| trial.after.is_none());
-        }
+    fn grow(&mut self, queue: f64, is_filled: bool) {
+        self.step = Step::BeforeCut;
         // Calm says nothing of a window that was not filled.
-        if self.filled_at < self.round.began {
-            self.calm_since = (self.calm_since + (now - self.round.began)).min(now);
-        } else if let Some(bytes) = &mut self.bytes {
-            let calm = 1.0 + (now - self.calm_since).as_secs_f64();
-            *bytes *= 1.0 + (FIRST_GROWTH * calm * calm).min(FASTEST_GROWTH) * (1.0 - queue);
-            self.trial.take_if(|trial| *bytes >= trial.bytes_before);
+        if let Some(bytes) = self.bytes.as_mut().filter(|_| is_filled) {
+            let growth = FIRST_GROWTH * 2f64.powi(self.calm_rounds);
+            *bytes *= 1.0 + growth.min(GREATEST_RAISE - 1.0) * (1.0 - queue);
+            self.calm_rounds = self.calm_rounds.saturating_add(1);
         }
     }
 
-    /// Ends the trial once the cuts are deep enough to tell, and takes them back if they gained little.
-    fn finds_it_foreign(&mut self, held: Held) -> bool {
-        let Some(Trial { bytes_before, before, after: Some(after) }) = self.trial else {
-            return false;
-        };
-        let is_least = held.tasks <= LEAST_TASKS || self.bytes == Some(LEAST_BYTES);
-        if !(is_least || held.bytes as f64 <= bytes_before * TELLING_PART) {
-            return false;
+    fn try_another_size(&mut self, now: Tick, queue: f64, seen: Before, is_filled: bool) {
+        let (rate, bytes) = (seen.bytes_per_second, self.bytes.unwrap_or(seen.bytes));
+        let or_more =
+            |before: Before| before.bytes_per_second.max(rate.midpoint(before.bytes_per_second));
+        match self.step {
+            Step::Draining(before) => {
+                self.step = Step::Draining(Before { bytes_per_second: or_more(before), ..before });
+            }
+            // A store that moves nothing is down, and no size is better than another.
+            _ if rate == 0.0 && self.bytes.is_some() => {}
+            Step::Cut(before) if is_filled => {
+                let left = rate / before.bytes_per_second;
+                if left < (bytes / before.bytes).sqrt().max(LEAST_RATE_LEFT) {
+                    self.bytes = Some(before.bytes.max(bytes * left.recip().min(GREATEST_RAISE)));
+                    self.stop_cutting(now);
+                } else {
+                    self.rest /= 2;
+                    self.cut(now, queue, Before { bytes_per_second: or_more(before), ..seen });
+                }
+            }
+            Step::BeforeRaise if is_filled => self.raise(now, FIRST_RAISE, seen),
+            Step::Raised(before) if is_filled => {
+                let factor = bytes / before.bytes;
+                if rate >= before.bytes_per_second * factor.cbrt() {
+                    self.raise(now, factor.powf(1.5).min(GREATEST_RAISE), seen);
+                } else {
+                    (self.bytes, self.rests_until) = (Some(before.bytes), now + self.rest);
+                    self.begin(Step::BeforeCut, now);
+                }
+            }
+            Step::BeforeRaise | Step::Raised(_) => {
+                (self.step, self.rests_until) = (Step::BeforeCut, now + self.rest);
+            }
+            Step::BeforeCut if now < self.rests_until => {}
+            Step::BeforeCut | Step::Cut(_) => self.cut(now, queue, seen),
         }
-        if !after.speak_for(&before) {
-            // Nothing is left to cut, and what ends next will tell.
-            return is_least && !before.is_empty();
-        }
-        self.trial = None;
-        let unloaded = self.baseline.fitted_to(&after);
-        let gain = unloaded.slowdown_of(&before).max(1.0);
-        if gain < TELLING_GAIN {
-            (self.baseline, self.bytes) = (unloaded, Some((bytes_before / gain).max(LEAST_BYTES)));
-        }
-        gain < TELLING_GAIN
     }
 
-    fn cut(&mut self, now: Tick, ms: f64, held: f64) {
-        // Slight cuts would take long to tell a foreign delay.
-        let follows_a_cut = self.round.follows_a_cut;
-        let slightest = if follows_a_cut { SLIGHTEST_CUT.powi(3) } else { SLIGHTEST_CUT };
-        let part = (TARGET_MS / ms).sqrt().clamp(DEEPEST_CUT, slightest);
-        let cut = held.min(self.bytes.unwrap_or(held)) * part;
-        self.trial.take_if(|trial| trial.before.is_empty());
-        let before = self.round.totals;
-        self.trial.get_or_insert(Trial { bytes_before: held, before, after: None });
-        (self.bytes, self.filled_at) = (Some(cut.max(LEAST_BYTES)), now);
-        self.draining = Some(Duration::from_millis(ms as u64));
+    fn cut(&mut self, now: Tick, queue: f64, seen: Before) {
+        // The fewest tasks may hold far more than the window, and then nothing is left to cut.
+        if self.bytes.is_some_and(|bytes| bytes <= LEAST_BYTES.max(seen.bytes / 2.0)) {
+            return self.stop_cutting(now);
+        }
+        let bytes = seen.bytes.min(self.bytes.unwrap_or(seen.bytes)).max(LEAST_BYTES);
+        let deepest = if self.rest < SHORTEST_TRIAL { DEEPEST_CUT } else { DEEPEST_GENTLE_CUT };
+        let part = queue.sqrt().recip().clamp(deepest, SLIGHTEST_CUT);
+        (self.bytes, self.filled_at) = (Some((bytes * part).max(LEAST_BYTES)), now);
+        self.step = Step::Draining(Before { bytes, ..seen });
+    }
+
+    fn stop_cutting(&mut self, now: Tick) {
+        self.rest = (2 * self.rest).clamp(FIRST_REST_ROUNDS * self.trial_length(), LONGEST_REST);
+        self.rests_until = now + self.rest;
+        self.begin(Step::BeforeRaise, now);
+    }
+
+    fn trial_length(&self) -> Duration {
+        self.delay.0.mul_f64(DELAYS_PER_ROUND).max(SHORTEST_TRIAL)
+    }
+
+    fn raise(&mut self, now: Tick, factor: f64, seen: Before) {
+        let bytes = seen.bytes.max(self.bytes.unwrap_or(0.0));
+        self.bytes = Some(bytes * factor);
+        self.begin(Step::Raised(Before { bytes, ..seen }), now);
+    }
+
+    /// The transfers that end next began under the old size, so its round waits for them.
+    fn begin(&mut self, step: Step, now: Tick) {
+        (self.step, self.round) = (step, Round::from(now + self.delay.0 / 2));
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use rebundle_model::worker_link::Transfer;
+
     use super::*;
 
     const ALL_SLOTS: f64 = 4e9;
 
-    /// The mean bytes under way in the second minute. `ms` is a transfer's time, from those and its own.
-    fn settle(
-        window: &mut Window,
-        from_s: u64,
-        sizes: &[u64],
-        ms: impl Fn(f64, f64) -> f64,
-    ) -> f64 {
-        let (mut held, mut sum) = (ALL_SLOTS, 0.0);
+    /// With so many bytes under way: the milliseconds of a small transfer and of a large one, and the
+    /// bytes that the store moves in a second.
+    type Store<'a> = &'a dyn Fn(f64) -> (f64, f64, f64);
+
+    /// The bytes under way at each step of the second and third minute. Rates vary by a tenth.
+    fn settle(window: &mut Window, from_s: u64, store: Store<'_>) -> Vec<f64> {
+        let (mut held, mut seen) = (ALL_SLOTS, Vec::new());
         let of = |bytes: f64| Held { bytes: bytes.ceil() as u64, tasks: 100 };
-        for step in 0..2400 {
+        for step in 0..3600 {
             let now = Tick(1000 * from_s + 50 * step);
             // A twentieth of the tasks ends, and others fill the window.
             window.note_held(now, of(held * 0.95));
-            held =
-                window.bytes().map_or(ALL_SLOTS, |it| it.clamp(held * 0.95, ALL_SLOTS.max(held)));
+            held = window.bytes().map_or(ALL_SLOTS, |it| it.clamp(held * 0.95, ALL_SLOTS));
             window.note_held(now, of(held));
-            // Each size has several rounds to itself.
-            let bytes = sizes[step as usize / 10 % sizes.len()];
-            let transfer = Transfer { bytes, ms: ms(held, bytes as f64) as u64, has_ended: true };
-            window.note(now, &[transfer; 8], of(held), Measure::Median);
-            sum += if step >= 1200 { held / 1200.0 } else { 0.0 };
+            let (small_ms, large_ms, rate) = store(held);
+            let transfer = |bytes, ms| Transfer { bytes, ms: ms as u64, has_ended: true };
+            let sample = vec![transfer(1000, small_ms), transfer(2_000_000, large_ms)];
+            let noise = 1.0 + 0.1 * (step as f64 / 17.0).sin();
+            let transfers = Transfers { sample, moved_bytes: (rate * noise / 20.0) as u64 };
+            window.note(now, &transfers, of(held), Measure::Median);
+            seen.extend((step >= 1200).then_some(held));
         }
-        sum
+        seen
     }
 
-    const MIXED: [u64; 5] = [8_000_000, 1000, 300_000, 2_000_000, 30_000];
+    fn mean(values: Vec<f64>) -> f64 {
+        values.iter().sum::<f64>() / values.len() as f64
+    }
 
     #[test]
     fn a_saturated_store_keeps_a_short_queue_and_one_that_recovers_is_filled_again() {
         for bytes_per_ms in [25e3, 1e6, 10e6] {
-            for sizes in [&[0][..], &MIXED] {
-                let mut window = Window::default();
-                let ms = |held, bytes| held / bytes_per_ms + bytes / 20e3;
-                let queue_ms = settle(&mut window, 0, sizes, ms) / bytes_per_ms;
-                assert!((0.7 * TARGET_MS..1.3 * TARGET_MS).contains(&queue_ms), "{queue_ms}");
-                assert!(settle(&mut window, 120, sizes, |_, _| 20.0) > 0.99 * ALL_SLOTS);
-            }
+            let mut window = Window::default();
+            let full = |held: f64| (held / bytes_per_ms, held / bytes_per_ms, bytes_per_ms * 1e3);
+            let queue_ms = mean(settle(&mut window, 0, &full)) / bytes_per_ms;
+            assert!((0.7 * TARGET_MS..1.3 * TARGET_MS).contains(&queue_ms), "{queue_ms}");
+            let held = mean(settle(&mut window, 180, &|held| (20.0, 100.0, held)));
+            assert!(held > 0.99 * ALL_SLOTS);
         }
     }
 
     #[test]
     fn a_store_that_is_slow_whatever_its_load_keeps_its_load() {
-        for (ms, ms_per_byte) in
-            [(150.0, 0.0), (400.0, 0.0), (3000.0, 0.0), (5.0, 1e-3), (500.0, 2e-4)]
+        for (small_ms, large_ms) in
+            [(150.0, 250.0), (400.0, 500.0), (3000.0, 3000.0), (5.0, 4000.0)]
         {
-            for sizes in [&[0][..], &MIXED] {
-                let held = settle(&mut Window::default(), 0, sizes, |_, it| ms + it * ms_per_byte);
-                assert!(held > 0.85 * ALL_SLOTS, "{ms}, {ms_per_byte}, {sizes:?}: {held}");
-            }
+            let held = mean(settle(&mut Window::default(), 0, &|held| (small_ms, large_ms, held)));
+            assert!(held > 0.9 * ALL_SLOTS, "{small_ms}, {large_ms}: {held}");
         }
     }
 
     #[test]
-    fn a_queue_is_still_found_behind_slow_connections() {
-        let mut window = Window::default();
-        assert!(settle(&mut window, 0, &MIXED, |_, bytes| bytes / 1e3) > 0.85 * ALL_SLOTS);
-        let held = settle(&mut window, 120, &MIXED, |held, bytes| held / 1e6 + bytes / 1e3);
-        assert!((0.5 * TARGET_MS..2.0 * TARGET_MS).contains(&(held / 1e6)), "{held}");
+    fn a_store_that_is_late_long_before_it_is_full_is_held_at_its_knee() {
+        let knee = ALL_SLOTS / 4.0;
+        let store = |held: f64| (400.0 + 600.0 * held / knee, 1500.0, held.min(knee));
+        let held = settle(&mut Window::default(), 0, &store);
+        assert!(held.iter().all(|it| (0.45 * knee..2.0 * knee).contains(it)));
+        let used = mean(held.iter().map(|it| it.min(knee) / knee).collect());
+        assert!(used > 0.95, "{used}");
     }
 }

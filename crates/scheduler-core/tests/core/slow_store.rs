@@ -29,7 +29,7 @@ fn queue(world: &mut World, slow: &Range<u64>) {
     let delay_ms = move |bundle| if slow.contains(&bundle) { ms } else { 10 };
     let delay = delay_ms.clone();
     world.functions.store_delay_ms = Box::new(move |bundle| Some(delay(bundle)));
-    world.functions.lead_in_ms = Box::new(move |bundle| 500 + 3 * delay_ms(bundle));
+    world.functions.lead_in_ms = Box::new(move |bundle| (3 * delay_ms(bundle)).max(530));
     world.pass(100);
 }
 
@@ -109,14 +109,13 @@ fn a_stall_at_the_end_of_one_run_does_not_slow_the_next() {
 }
 
 #[test]
-fn a_store_whose_connections_are_each_slow_gets_every_slot_and_at_once_in_the_next_run() {
+fn a_store_whose_connections_are_each_slow_gets_every_slot() {
     let mut world = world(5000);
-    // A megabyte a second.
     let ms = |bundle| [2000, 10, 400, 100, 4000][bundle as usize % 5];
     world.functions.transfer_bytes = Box::new(move |bundle| 1000 * ms(bundle));
-    world.functions.store_delay_ms = Box::new(move |bundle| Some(ms(bundle)));
+    world.functions.store_delay_ms = Box::new(|_| Some(10));
     world.functions.lead_in_ms = Box::new(move |bundle| 500 + ms(bundle));
-    for (run, bundles, settles_ms) in [("first", 0..3000, 30_000), ("next", 3000..5000, 500)] {
+    for (run, bundles, settles_ms) in [("first", 0..3000, 500), ("next", 3000..5000, 500)] {
         world.submit(Ask::new(run).only(bundles.clone()));
         world.pass(settles_ms);
         for _ in 0..200 {

@@ -10,7 +10,7 @@ use rebundle_model::job::DataFile;
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{
     Ending, Failure, Hello, Holding, Progress, Report, SpanResult, Staged, Task, ToScheduler,
-    ToWorker, Transfer,
+    ToWorker, Transfer, Transfers,
 };
 use rebundle_model::{AttemptId, JobId, RunId, Span, WorkerId, layout};
 use rebundle_scheduler_core::LinkId;
@@ -36,7 +36,7 @@ pub struct Functions {
     pub first_step: Option<u64>,
     /// What a running task says of its transfers at each heartbeat, by its bundle.
     pub store_delay_ms: Box<dyn Fn(u64) -> Option<u64>>,
-    /// The size of those.
+    /// The size of every other of those, which takes a second more for each megabyte.
     pub transfer_bytes: Box<dyn Fn(u64) -> u64>,
     /// How an attempt ends in place of reporting, given whether its task is shared.
     pub fate: Box<Fate>,
@@ -280,8 +280,17 @@ impl Worker {
             self.outbox.push(ToScheduler::Heartbeat(started.clone().map(progress).collect()));
             self.outbox.extend(started.filter_map(|held| {
                 let ms = (functions.store_delay_ms)(held.task.bundle.0)?;
-                let transfer = |bytes| Transfer { bytes, ms, has_ended: true };
-                let transfers = vec![transfer((functions.transfer_bytes)(held.task.bundle.0)); 4];
+                let bytes = (functions.transfer_bytes)(held.task.bundle.0);
+                let sample = [bytes, 0].map(|bytes| Transfer {
+                    bytes,
+                    ms: ms + bytes / 1000,
+                    has_ended: true,
+                });
+                // Its input comes evenly, in the time that a task takes now.
+                let rows = held.task.inputs[0].iter().map(|file| file.rows).sum::<u64>();
+                let task_ms = (functions.lead_in_ms)(held.task.bundle.0).max(1);
+                let moved_bytes = rows * ROW_BYTES * HEARTBEAT_MS / task_ms;
+                let transfers = Transfers { sample: sample.repeat(2), moved_bytes };
                 Some(ToScheduler::Report(Report::Transferred { task: held.task.id, transfers }))
             }));
         }
