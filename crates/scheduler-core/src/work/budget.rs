@@ -85,9 +85,10 @@ impl Budget {
         }
     }
 
-    /// The scan of a task that waits for the store.
-    fn flow_of(&self, id: TaskId) -> Option<&Flow> {
-        self.scans.get(&self.tasks.get(&id).filter(|load| load.counts)?.scan)
+    /// The scan of a task that waits for a slow store.
+    fn queue_of(&self, id: TaskId, now: Tick) -> Option<&Flow> {
+        let scan = self.scans.get(&self.tasks.get(&id).filter(|load| load.counts)?.scan)?;
+        (scan.window.is_slow(now) || self.store.window.is_slow(now)).then_some(scan)
     }
 
     pub fn remove(&mut self, id: TaskId, task: &Task, now: Tick) {
@@ -185,18 +186,13 @@ impl Scheduler {
     /// Whether a half of it could start now, and would not only wait beside it.
     pub(super) fn store_bears_a_split(&self, id: TaskId) -> bool {
         let budget = &self.fleet.budget;
-        budget
-            .flow_of(id)
-            .is_none_or(|it| it.window.bytes().or(budget.store.window.bytes()).is_none())
+        budget.queue_of(id, self.now.tick).is_none()
             && budget.tasks.get(&id).is_none_or(|load| budget.has_room(load.scan, load.is_small))
     }
 
     /// The fault may be its worker's, so one task in a queue is backed up, and more while that gains.
     pub(super) fn store_bears_a_backup(&self, id: TaskId) -> bool {
-        let (budget, now) = (&self.fleet.budget, self.now.tick);
-        budget.flow_of(id).is_none_or(|scan| {
-            scan.backups <= scan.more_backups
-                || !(scan.window.is_slow(now) || budget.store.window.is_slow(now))
-        })
+        let queue = self.fleet.budget.queue_of(id, self.now.tick);
+        queue.is_none_or(|scan| scan.backups <= scan.more_backups)
     }
 }

@@ -67,7 +67,8 @@ fn a_saturated_store_keeps_a_short_queue_and_a_small_run_passes_it() {
     while world.status("large").counts.committed < 600 {
         queue(&mut world, &all);
     }
-    assert!(world.count(Rare::Split) == 0 && world.count(Rare::Backup) <= 1);
+    let (splits, backups) = (world.count(Rare::Split), world.count(Rare::Backup));
+    assert!(splits == 0 && backups <= 1, "{splits}, {backups}");
 }
 
 #[test]

@@ -34,7 +34,7 @@ pub struct Functions {
     pub lead_in_ms: Box<dyn Fn(u64) -> u64>,
     /// The positions that it claims before that wait, which then counts as one for the store.
     pub first_step: Option<u64>,
-    /// What a running task says of its transfers at each heartbeat, by its bundle.
+    /// What a task says of its transfers at each heartbeat, by its bundle.
     pub store_delay_ms: Box<dyn Fn(u64) -> Option<u64>>,
     /// The size of every other of those, which takes a second more for each megabyte.
     pub transfer_bytes: Box<dyn Fn(u64) -> u64>,
@@ -277,8 +277,8 @@ impl Worker {
                 store_wait_ms: held.store_wait as u64,
             };
             let started = self.held.iter().filter(|held| held.started.is_some());
-            self.outbox.push(ToScheduler::Heartbeat(started.clone().map(progress).collect()));
-            self.outbox.extend(started.filter_map(|held| {
+            self.outbox.push(ToScheduler::Heartbeat(started.map(progress).collect()));
+            self.outbox.extend(self.held.iter().filter_map(|held| {
                 let ms = (functions.store_delay_ms)(held.task.bundle.0)?;
                 let bytes = (functions.transfer_bytes)(held.task.bundle.0);
                 let sample = [bytes, 0].map(|bytes| Transfer {
