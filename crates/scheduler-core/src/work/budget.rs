@@ -5,6 +5,7 @@
 //! share besides. Without reports of a delay there is no limit, and nothing here is stored.
 
 use std::collections::BTreeMap;
+use std::ops::Add;
 
 use rebundle_model::worker_link::Transfers;
 use rebundle_model::{TaskId, Tick};
@@ -22,7 +23,7 @@ const SMALL_PART: f64 = 0.25;
 const LEAST_SMALL_BYTES: f64 = 2.0 * LEAST_BYTES;
 /// A task that mostly computes is not charged after this long. A shorter one will upload too soon.
 const LONG_MS: u64 = 2000;
-/// A scan that holds this part of all that is under way needs no window beside the store's.
+/// Beside the window of a scan that holds this part of all that is under way, the store needs none.
 const MOST_PART: f64 = 0.75;
 const MAX_BACKUPS: usize = 256;
 
@@ -122,7 +123,9 @@ impl Scheduler {
 
     /// The input that may be under way, if the store is the limit.
     pub fn store_window_bytes(&self) -> Option<f64> {
-        self.fleet.budget.store.window.bytes()
+        let Budget { store, scans, .. } = &self.fleet.budget;
+        let of_scans = || scans.values().filter_map(|it| it.window.bytes()).reduce(f64::add);
+        store.window.bytes().or_else(of_scans)
     }
 
     pub(super) fn charge(&mut self, id: TaskId) {
@@ -140,17 +143,15 @@ impl Scheduler {
         // The stragglers of a run that is ending must not slow the start of the next one.
         let is_wanted = self.active.iter().any(|id| self.scans.needed_by(&self.runs[id]) > 0);
         let Budget { store, scans, tasks, .. } = &mut self.fleet.budget;
-        if is_wanted {
-            store.window.note(self.now.tick, transfers, store.held, Measure::Median);
-        }
         if let Some(scan) = tasks.get(&task).and_then(|load| scans.get_mut(&load.scan)) {
-            // Two windows on the same transfers would spoil each other's trials.
-            let is_most = scan.held.bytes as f64 >= MOST_PART * store.held.bytes as f64;
-            if is_most && store.window.bytes().is_some() {
-                scan.window.forget(self.now.tick);
-            } else {
-                scan.window.note(self.now.tick, transfers, scan.held, Measure::Mean);
-            }
+            scan.window.note(self.now.tick, transfers, scan.held, Measure::Mean);
+        }
+        // Two windows on the same transfers would spoil each other's trials.
+        let is_most = |scan: &Flow| scan.held.bytes as f64 >= MOST_PART * store.held.bytes as f64;
+        if scans.values().any(|scan| scan.window.bytes().is_some() && is_most(scan)) {
+            store.window.forget(self.now.tick);
+        } else if is_wanted {
+            store.window.note(self.now.tick, transfers, store.held, Measure::Median);
         }
     }
 

@@ -9,6 +9,7 @@ const BYTES_PER_MS: f64 = 20e3;
 const LONGEST_DELAY_MS: f64 = 5000.0;
 /// A slow connection hardly delays a transfer of this size, and a queue does.
 const SMALL_BYTES: u64 = 128 << 10;
+const PROMPT_MS: f64 = 100.0;
 /// A few late transfers are a fault of their own, and hedging's to mend.
 const LEAST_TRANSFERS: usize = 4;
 /// Delays are counted in steps of this many milliseconds.
@@ -85,9 +86,9 @@ impl Round {
         self.all.typical_ms(measure)
     }
 
-    /// What a small run would wait, if there were enough small transfers to show it.
-    pub fn queue_ms(&self, measure: Measure) -> Option<f64> {
-        self.small.typical_ms(measure)
+    /// Whether small transfers wait too, as they do in a queue. None if there were too few.
+    pub fn has_a_queue(&self) -> Option<bool> {
+        self.small.typical_ms(Measure::Mean).map(|ms| ms > PROMPT_MS)
     }
 
     pub fn bytes_per_second(&self, now: Tick) -> f64 {

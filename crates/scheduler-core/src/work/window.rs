@@ -18,6 +18,7 @@ pub(super) const LEAST_BYTES: f64 = 4e6;
 const LEAST_TASKS: u64 = 3;
 /// A round lasts this many delays, so that few of its transfers began before it or end after it.
 const DELAYS_PER_ROUND: f64 = 2.0;
+const FIRST_LOOK: Duration = Duration::from_millis(200);
 const SHORTEST_ROUND: Duration = Duration::from_secs(1);
 const SHORTEST_TRIAL: Duration = Duration::from_secs(2);
 /// The part of the window that a cut leaves. Once one was taken back, they are gentle for a while.
@@ -31,6 +32,8 @@ const FIRST_RAISE: f64 = 1.25;
 const GREATEST_RAISE: f64 = 2.0;
 /// While the queue is short, the window grows by this part a round, and by twice as much in the next.
 const FIRST_GROWTH: f64 = 0.1;
+/// From this part of the target on, it does not.
+const STEADY_FROM: f64 = 0.8;
 /// The rest between two trials begins at this many rounds, and doubles with each cut that is taken back.
 const FIRST_REST_ROUNDS: u32 = 4;
 const LONGEST_REST: Duration = Duration::from_mins(2);
@@ -66,7 +69,8 @@ enum Step {
     /// The tasks that a cut left over have yet to end.
     Draining(Before),
     Cut(Before),
-    BeforeRaise,
+    /// With the rate that the store has to beat, now that a cut is taken back.
+    Restored(f64),
     Raised(Before),
 }
 
@@ -117,20 +121,22 @@ impl Window {
         if now - std::mem::replace(&mut self.noted_at, now) > SHORTEST_ROUND {
             self.round = Round::from(now.max(self.round.began));
         }
-        if now < self.round.began {
+        if now <= self.round.began {
             return;
         }
         self.round.add(transfers, held.bytes);
         let length = now - self.round.began;
-        let delay_ms = (length >= SHORTEST_ROUND).then(|| self.round.delay_ms(measure));
+        let delay_ms = (length >= FIRST_LOOK).then(|| self.round.delay_ms(measure));
         let Some(delay_ms) = delay_ms.flatten() else { return };
-        let delay = Duration::from_secs_f64(delay_ms / 1e3);
-        self.delay = (delay, now);
-        let queue_ms = self.round.queue_ms(measure);
-        let queue = queue_ms.unwrap_or(delay_ms) / TARGET_MS;
-        // A burst's delay keeps growing, so its first cut does not wait for a whole round.
-        let is_urgent = queue_ms.is_some() && self.bytes.is_none();
-        if queue > 1.0 && !is_urgent && length < self.trial_length() {
+        self.delay = (Duration::from_secs_f64(delay_ms / 1e3), now);
+        let has_a_queue = self.round.has_a_queue();
+        let queue = if has_a_queue == Some(false) { 0.0 } else { delay_ms / TARGET_MS };
+        let is_over = match queue > 1.0 {
+            // A burst's delay keeps growing, so its first cut does not wait for a whole round.
+            true => has_a_queue.is_some() && self.bytes.is_none() || length >= self.trial_length(),
+            false => length >= SHORTEST_ROUND,
+        };
+        if !is_over {
             return;
         }
         let round = std::mem::replace(&mut self.round, Round::from(now));
@@ -151,9 +157,9 @@ impl Window {
     fn grow(&mut self, queue: f64, is_filled: bool) {
         self.step = Step::BeforeCut;
         // Calm says nothing of a window that was not filled.
-        if let Some(bytes) = self.bytes.as_mut().filter(|_| is_filled) {
+        if let Some(bytes) = self.bytes.as_mut().filter(|_| is_filled && queue < STEADY_FROM) {
             let growth = FIRST_GROWTH * 2f64.powi(self.calm_rounds);
-            *bytes *= 1.0 + growth.min(GREATEST_RAISE - 1.0) * (1.0 - queue);
+            *bytes *= 1.0 + growth.min(GREATEST_RAISE - 1.0) * (1.0 - queue / STEADY_FROM);
             self.calm_rounds = self.calm_rounds.saturating_add(1);
         }
     }
@@ -170,15 +176,21 @@ impl Window {
             _ if rate == 0.0 && self.bytes.is_some() => {}
             Step::Cut(before) if is_filled => {
                 let left = rate / before.bytes_per_second;
-                if left < (bytes / before.bytes).sqrt().max(LEAST_RATE_LEFT) {
+                let least = (bytes / before.bytes).sqrt().max(LEAST_RATE_LEFT);
+                if left < least {
                     self.bytes = Some(before.bytes.max(bytes * left.recip().min(GREATEST_RAISE)));
-                    self.stop_cutting(now);
+                    self.stop_cutting(now, rate / least.sqrt());
                 } else {
                     self.rest /= 2;
                     self.cut(now, queue, Before { bytes_per_second: or_more(before), ..seen });
                 }
             }
-            Step::BeforeRaise if is_filled => self.raise(now, FIRST_RAISE, seen),
+            // The rate had fallen by itself.
+            Step::Restored(to_beat) if rate < to_beat => {
+                (self.rest, self.rests_until) = (Duration::ZERO, now);
+                self.cut(now, queue, seen);
+            }
+            Step::Restored(_) if is_filled => self.raise(now, FIRST_RAISE, seen),
             Step::Raised(before) if is_filled => {
                 let factor = bytes / before.bytes;
                 if rate >= before.bytes_per_second * factor.cbrt() {
@@ -188,7 +200,7 @@ impl Window {
                     self.begin(Step::BeforeCut, now);
                 }
             }
-            Step::BeforeRaise | Step::Raised(_) => {
+            Step::Restored(_) | Step::Raised(_) => {
                 (self.step, self.rests_until) = (Step::BeforeCut, now + self.rest);
             }
             Step::BeforeCut if now < self.rests_until => {}
@@ -199,7 +211,7 @@ impl Window {
     fn cut(&mut self, now: Tick, queue: f64, seen: Before) {
         // The fewest tasks may hold far more than the window, and then nothing is left to cut.
         if self.bytes.is_some_and(|bytes| bytes <= LEAST_BYTES.max(seen.bytes / 2.0)) {
-            return self.stop_cutting(now);
+            return self.stop_cutting(now, 0.0);
         }
         let bytes = seen.bytes.min(self.bytes.unwrap_or(seen.bytes)).max(LEAST_BYTES);
         let deepest = if self.rest < SHORTEST_TRIAL { DEEPEST_CUT } else { DEEPEST_GENTLE_CUT };
@@ -208,10 +220,10 @@ impl Window {
         self.step = Step::Draining(Before { bytes, ..seen });
     }
 
-    fn stop_cutting(&mut self, now: Tick) {
+    fn stop_cutting(&mut self, now: Tick, rate_to_beat: f64) {
         self.rest = (2 * self.rest).clamp(FIRST_REST_ROUNDS * self.trial_length(), LONGEST_REST);
         self.rests_until = now + self.rest;
-        self.begin(Step::BeforeRaise, now);
+        self.begin(Step::Restored(rate_to_beat), now);
     }
 
     fn trial_length(&self) -> Duration {
