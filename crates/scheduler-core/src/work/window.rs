@@ -283,7 +283,8 @@ mod tests {
     fn a_saturated_store_keeps_a_short_queue_and_one_that_recovers_is_filled_again() {
         for bytes_per_ms in [25e3, 1e6, 10e6] {
             let mut window = Window::default();
-            let full = |held: f64| (held / bytes_per_ms, held / bytes_per_ms, bytes_per_ms * 1e3);
+            let full =
+                |held: f64| (held / bytes_per_ms, held / bytes_per_ms + 100.0, bytes_per_ms * 1e3);
             let queue_ms = mean(settle(&mut window, 0, &full)) / bytes_per_ms;
             assert!((0.7 * TARGET_MS..1.3 * TARGET_MS).contains(&queue_ms), "{queue_ms}");
             let held = mean(settle(&mut window, 180, &|held| (20.0, 100.0, held)));
