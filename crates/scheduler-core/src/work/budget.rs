@@ -102,11 +102,14 @@ impl Budget {
     }
 
     fn has_room(&self, scan: u64, is_small: bool) -> bool {
+        if is_small && (self.small_held as f64) < LEAST_SMALL_BYTES {
+            return true;
+        }
         let own = self.scans.get(&scan);
         let Some(window) = self.store.window.bytes().filter(|_| !self.store.has_room()) else {
             return own.is_none_or(Flow::has_room);
         };
-        let small_share = (window * SMALL_PART).max(LEAST_SMALL_BYTES);
+        let small_share = window * SMALL_PART;
         // One scan whose tasks are stuck keeps only half of the window from the others.
         let against_others = |flow: &Flow| (flow.held.bytes as f64).min(window / 2.0);
         own.is_none_or(Flow::has_room)
