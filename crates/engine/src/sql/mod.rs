@@ -7,6 +7,7 @@
 //! tables that are read whole into projections, and [`stages`] cuts a plan that needs rows of several
 //! bundles into ones that do not.
 
+mod casts;
 mod choose;
 mod class;
 mod condition;
@@ -40,4 +41,4 @@ pub use operators::EvenPool;
 pub use order::Order;
 pub use pushdown::Pushdown;
 pub use stages::{StageFunction, Staged, footprints};
-pub use whole::{Listed, Lookups, Sought, Whole, Witness, fingerprint};
+pub use whole::{Bloom, Listed, Lookups, Sought, Whole, Witness, fingerprint};

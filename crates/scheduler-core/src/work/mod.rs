@@ -25,6 +25,7 @@ mod round;
 mod scan;
 mod sharing;
 mod sources;
+mod sparing;
 mod stage_cuts;
 mod stages;
 mod stragglers;
