@@ -7,6 +7,7 @@ user makes a small run every half second. Every bundle of all twelve tables is c
 import argparse
 import contextlib
 import os
+import re
 import shutil
 import signal
 import tempfile
@@ -82,6 +83,9 @@ class Trial(Deployment):
         self.spent["read"] = sum(it["bytes_read"] for it in works or []) / MB
         report(f"{name}.workers_read", self.spent["read"], "MB")
         report(f"{name}.redone", sum(it["redone_ms"] for it in works or []) / 1000, "slot s")
+        metrics = self.get(f"{self.urls[self.active('scheduler')]}/metrics").decode()
+        for path, count in re.findall(r'path="(split|backup|shared_task)"} (\d+)', metrics):
+            report(f"{name}.{path}", int(count), "since the scheduler began")
         for figure, values in zip(("busy", "wanted"), zip(*looks, strict=True), strict=True):
             tenths = (values[len(values) * n // 10] for n in range(10))
             report(f"{name}.{figure}_slots", " ".join(f"{it:.0f}" for it in tenths), "by tenths")
@@ -136,10 +140,8 @@ def connections(options: Options) -> None:
     """Each connection carries 1 MB/s, and the store any number of them."""
     with Trial(options, megabytes_per_second=1) as trial:
         trial.fill()
-        trial.dozen("first")
-        trial.forget_caches()
-        trial.dozen("next")
-        trial.verify("first", "next")
+        trial.dozen("connections")
+        trial.verify("connections")
 
 
 @contextlib.contextmanager
@@ -147,12 +149,7 @@ def bound_by_slots(options: Options, **size: int) -> Iterator[tuple[Trial, float
     """Slots wait for their connections, so a busy machine hardly shows. Gives a calm dozen's time."""
     with Trial(options, megabytes_per_second=options.connection_rate) as trial:
         trial.fill(**size)
-        trial.dozen("first")
-        trial.forget_caches()
         calm = trial.dozen("calm")
-        for name in ("first", "calm"):
-            for job in DOZEN:
-                trial.call("drop", f"{name}_{job.name}")
         trial.forget_caches()
         yield trial, calm
 

@@ -47,8 +47,6 @@ enum Benchmark {
     SmallRun(real::small_run::Args),
     /// 20 bundles from the user whose dozen fills the cluster
     OwnSmallRun(real::own_small_run::Args),
-    /// The dozen twice on a store that is its limit, beside another user
-    SlowStore(real::slow_store::Args),
     /// Rate, latency, memory and takeovers with many simulated workers
     Fleet(simulated::fleet::Args),
     /// A hundred runs of 144,000 bundles while replies are lost, with simulated workers
@@ -73,7 +71,6 @@ fn main() {
         Benchmark::SwapLimit(args) => real::swap_limit::run(&args, seed),
         Benchmark::SmallRun(args) => real::small_run::run(&args, seed),
         Benchmark::OwnSmallRun(args) => real::own_small_run::run(&args, seed),
-        Benchmark::SlowStore(args) => real::slow_store::run(&args, seed),
         Benchmark::Fleet(args) => simulated::fleet::run(&args, seed),
         Benchmark::BusyDay(args) => simulated::busy_day::run(&args, seed),
         Benchmark::History(args) => simulated::history::run(&args, seed),

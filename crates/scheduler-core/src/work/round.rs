@@ -30,6 +30,8 @@ pub(super) struct Round {
     small: Delays,
     all: Delays,
     moved_bytes: u64,
+    /// The squares of what each report moved, added up.
+    moved_squares: f64,
     /// The bytes under way at each report, added up, and the number of reports.
     held: (f64, f64),
 }
@@ -69,6 +71,7 @@ impl Round {
 
     pub fn add(&mut self, transfers: &Transfers, held_bytes: u64) {
         self.moved_bytes += transfers.moved_bytes;
+        self.moved_squares += (transfers.moved_bytes as f64).powi(2);
         self.held = (self.held.0 + held_bytes as f64, self.held.1 + 1.0);
         for &Transfer { bytes, ms, has_ended } in &transfers.sample {
             let late = (ms as f64 - bytes as f64 / BYTES_PER_MS).clamp(0.0, LONGEST_DELAY_MS);
@@ -93,6 +96,11 @@ impl Round {
 
     pub fn bytes_per_second(&self, now: Tick) -> f64 {
         self.moved_bytes as f64 / (now - self.began).as_secs_f64()
+    }
+
+    /// The part by which that rate may be off by chance, since bytes count only as their transfers end.
+    pub fn scatter(&self) -> f64 {
+        self.moved_squares.sqrt() / (self.moved_bytes as f64).max(1.0)
     }
 
     pub fn mean_held_bytes(&self) -> f64 {

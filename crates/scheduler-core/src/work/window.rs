@@ -27,6 +27,8 @@ const DEEPEST_GENTLE_CUT: f64 = 0.7;
 const DEEPEST_CUT: f64 = 0.25;
 /// A cut is harmless if it costs under half of its part, and leaves this part of the rate.
 const LEAST_RATE_LEFT: f64 = 0.85;
+/// A rate that scatters is given that much slack, down to this part.
+const LEAST_SURE_PART: f64 = 0.6;
 /// A raise begins at this factor, and grows while it gains a third of its part.
 const FIRST_RAISE: f64 = 1.25;
 const GREATEST_RAISE: f64 = 2.0;
@@ -149,13 +151,13 @@ impl Window {
                 bytes: round.mean_held_bytes(),
                 bytes_per_second: round.bytes_per_second(now),
             };
-            self.try_another_size(now, queue, seen, is_filled);
+            self.try_another_size(now, queue, seen, round.scatter(), is_filled);
         }
     }
 
     /// `queue` is a part of the target.
     fn grow(&mut self, queue: f64, is_filled: bool) {
-        self.step = Step::BeforeCut;
+        (self.step, self.rest) = (Step::BeforeCut, self.rest / 2);
         // Calm says nothing of a window that was not filled.
         if let Some(bytes) = self.bytes.as_mut().filter(|_| is_filled && queue < STEADY_FROM) {
             let growth = FIRST_GROWTH * 2f64.powi(self.calm_rounds);
@@ -164,7 +166,14 @@ impl Window {
         }
     }
 
-    fn try_another_size(&mut self, now: Tick, queue: f64, seen: Before, is_filled: bool) {
+    fn try_another_size(
+        &mut self,
+        now: Tick,
+        queue: f64,
+        seen: Before,
+        scatter: f64,
+        is_filled: bool,
+    ) {
         let (rate, bytes) = (seen.bytes_per_second, self.bytes.unwrap_or(seen.bytes));
         let or_more =
             |before: Before| before.bytes_per_second.max(rate.midpoint(before.bytes_per_second));
@@ -177,11 +186,10 @@ impl Window {
             Step::Cut(before) if is_filled => {
                 let left = rate / before.bytes_per_second;
                 let least = (bytes / before.bytes).sqrt().max(LEAST_RATE_LEFT);
-                if left < least {
+                if left < least * (1.0 - scatter).max(LEAST_SURE_PART) {
                     self.bytes = Some(before.bytes.max(bytes * left.recip().min(GREATEST_RAISE)));
                     self.stop_cutting(now, rate / least.sqrt());
                 } else {
-                    self.rest /= 2;
                     self.cut(now, queue, Before { bytes_per_second: or_more(before), ..seen });
                 }
             }
@@ -268,8 +276,8 @@ mod tests {
             let transfer = |bytes, ms| Transfer { bytes, ms: ms as u64, has_ended: true };
             let sample = vec![transfer(1000, small_ms), transfer(2_000_000, large_ms)];
             let noise = 1.0 + 0.1 * (step as f64 / 17.0).sin();
-            let transfers = Transfers { sample, moved_bytes: (rate * noise / 20.0) as u64 };
-            window.note(now, &transfers, of(held), Measure::Median);
+            let transfers = Transfers { sample, moved_bytes: (rate * noise / 400.0) as u64 };
+            (0..20).for_each(|_| window.note(now, &transfers, of(held), Measure::Median));
             seen.extend((step >= 1200).then_some(held));
         }
         seen

@@ -8,7 +8,6 @@ pub mod lone_bundle;
 pub mod lost_worker;
 pub mod own_small_run;
 pub mod reruns;
-pub mod slow_store;
 pub mod small_run;
 pub mod swap_limit;
 
