@@ -187,10 +187,14 @@ impl Scheduler {
         }
     }
 
+    pub(super) fn has_a_slow_store(&self, id: TaskId) -> bool {
+        self.fleet.budget.queue_of(id, self.now.tick).is_some()
+    }
+
     /// Whether a half of it could start now, and would not only wait beside it.
     pub(super) fn store_bears_a_split(&self, id: TaskId) -> bool {
         let budget = &self.fleet.budget;
-        budget.queue_of(id, self.now.tick).is_none()
+        !self.has_a_slow_store(id)
             && budget.tasks.get(&id).is_none_or(|load| budget.has_room(load.scan, load.is_small))
     }
 

@@ -15,6 +15,9 @@ use crate::{Rare, Scheduler};
 
 /// Slots that free themselves this soon are waited for.
 const SOON_MS: f64 = 400.0;
+/// The same on a slow store, where a cut's second piece fetches its row group again. One task is
+/// still cut for a run that has no slot.
+const SOON_ON_A_SLOW_STORE_MS: f64 = 10_000.0;
 const TAKE_BACK_AFTER: Duration = Duration::from_millis(700);
 /// Until the next round at least, which would only take it back again.
 const NO_PREFETCH_FOR: Duration = Duration::from_millis(250);
@@ -86,6 +89,7 @@ impl Scheduler {
 
         let may_waste = now - starved_since >= REVOKE_AFTER;
         let mut candidates = Vec::new();
+        let mut needs_a_first = has_nothing && !self.live_tasks().any(|it| self.is_splitting(it.1));
         for (&id, task) in self.fleet.tasks.iter().filter(|(_, task)| task.is_running()) {
             let group = self.group_of(id, task);
             if group.is_some_and(|group| !is_over(shares[&group])) {
@@ -106,7 +110,12 @@ impl Scheduler {
             } else if task.backup {
                 candidates.push((0, 0.0, id, group, Eviction::Revoke));
             } else if self.is_splittable(id, task) {
-                if self.can_split(id, task) && outlook.left > SOON_MS {
+                let costs_more =
+                    outlook.left < SOON_ON_A_SLOW_STORE_MS && self.has_a_slow_store(id);
+                if self.can_split(id, task)
+                    && outlook.left > SOON_MS
+                    && (!costs_more || std::mem::take(&mut needs_a_first))
+                {
                     let cut = Eviction::Cut { left_ms: outlook.left };
                     candidates.push((1, -outlook.left, id, group, cut));
                 }

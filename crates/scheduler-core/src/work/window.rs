@@ -27,8 +27,8 @@ const DEEPEST_GENTLE_CUT: f64 = 0.7;
 const DEEPEST_CUT: f64 = 0.25;
 /// A cut is harmless if it costs under half of its part, and leaves this part of the rate.
 const LEAST_RATE_LEFT: f64 = 0.85;
-/// A rate that scatters is given that much slack, down to this part.
-const LEAST_SURE_PART: f64 = 0.6;
+/// A rate that scatters by more than this part is not believed against a queue that has shortened.
+const TELLING_SCATTER: f64 = 0.1;
 /// A raise begins at this factor, and grows while it gains a third of its part.
 const FIRST_RAISE: f64 = 1.25;
 const GREATEST_RAISE: f64 = 2.0;
@@ -79,6 +79,8 @@ enum Step {
 #[derive(Clone, Copy)]
 struct Before {
     bytes: f64,
+    /// As a multiple of the target.
+    queue: f64,
     /// For a series of cuts, the rate that they all have to keep.
     bytes_per_second: f64,
 }
@@ -149,9 +151,10 @@ impl Window {
             self.calm_rounds = 0;
             let seen = Before {
                 bytes: round.mean_held_bytes(),
+                queue,
                 bytes_per_second: round.bytes_per_second(now),
             };
-            self.try_another_size(now, queue, seen, round.scatter(), is_filled);
+            self.try_another_size(now, seen, round.scatter(), is_filled);
         }
     }
 
@@ -166,37 +169,35 @@ impl Window {
         }
     }
 
-    fn try_another_size(
-        &mut self,
-        now: Tick,
-        queue: f64,
-        seen: Before,
-        scatter: f64,
-        is_filled: bool,
-    ) {
+    fn try_another_size(&mut self, now: Tick, seen: Before, scatter: f64, is_filled: bool) {
         let (rate, bytes) = (seen.bytes_per_second, self.bytes.unwrap_or(seen.bytes));
         let or_more =
             |before: Before| before.bytes_per_second.max(rate.midpoint(before.bytes_per_second));
         match self.step {
+            // A burst's queue shows its length only as it ends.
             Step::Draining(before) => {
-                self.step = Step::Draining(Before { bytes_per_second: or_more(before), ..before });
+                let (most, queue) = (before.bytes.max(seen.bytes), before.queue.max(seen.queue));
+                let before = Before { bytes: most, queue, bytes_per_second: or_more(before) };
+                (self.bytes, self.step) =
+                    (Some(bytes.min(self.cut_from(before))), Step::Draining(before));
             }
             // A store that moves nothing is down, and no size is better than another.
             _ if rate == 0.0 && self.bytes.is_some() => {}
             Step::Cut(before) if is_filled => {
                 let left = rate / before.bytes_per_second;
                 let least = (bytes / before.bytes).sqrt().max(LEAST_RATE_LEFT);
-                if left < least * (1.0 - scatter).max(LEAST_SURE_PART) {
+                let is_shorter = seen.queue / before.queue <= (bytes / before.bytes).sqrt();
+                if left < least && !(is_shorter && scatter > TELLING_SCATTER) {
                     self.bytes = Some(before.bytes.max(bytes * left.recip().min(GREATEST_RAISE)));
                     self.stop_cutting(now, rate / least.sqrt());
                 } else {
-                    self.cut(now, queue, Before { bytes_per_second: or_more(before), ..seen });
+                    self.cut(now, Before { bytes_per_second: or_more(before), ..seen });
                 }
             }
             // The rate had fallen by itself.
             Step::Restored(to_beat) if rate < to_beat => {
                 (self.rest, self.rests_until) = (Duration::ZERO, now);
-                self.cut(now, queue, seen);
+                self.cut(now, seen);
             }
             Step::Restored(_) if is_filled => self.raise(now, FIRST_RAISE, seen),
             Step::Raised(before) if is_filled => {
@@ -212,20 +213,24 @@ impl Window {
                 (self.step, self.rests_until) = (Step::BeforeCut, now + self.rest);
             }
             Step::BeforeCut if now < self.rests_until => {}
-            Step::BeforeCut | Step::Cut(_) => self.cut(now, queue, seen),
+            Step::BeforeCut | Step::Cut(_) => self.cut(now, seen),
         }
     }
 
-    fn cut(&mut self, now: Tick, queue: f64, seen: Before) {
+    fn cut(&mut self, now: Tick, seen: Before) {
         // The fewest tasks may hold far more than the window, and then nothing is left to cut.
         if self.bytes.is_some_and(|bytes| bytes <= LEAST_BYTES.max(seen.bytes / 2.0)) {
             return self.stop_cutting(now, 0.0);
         }
         let bytes = seen.bytes.min(self.bytes.unwrap_or(seen.bytes)).max(LEAST_BYTES);
+        let before = Before { bytes, ..seen };
+        (self.bytes, self.filled_at) = (Some(self.cut_from(before)), now);
+        self.step = Step::Draining(before);
+    }
+
+    fn cut_from(&self, Before { bytes, queue, .. }: Before) -> f64 {
         let deepest = if self.rest < SHORTEST_TRIAL { DEEPEST_CUT } else { DEEPEST_GENTLE_CUT };
-        let part = queue.sqrt().recip().clamp(deepest, SLIGHTEST_CUT);
-        (self.bytes, self.filled_at) = (Some((bytes * part).max(LEAST_BYTES)), now);
-        self.step = Step::Draining(Before { bytes, ..seen });
+        (bytes * queue.sqrt().recip().clamp(deepest, SLIGHTEST_CUT)).max(LEAST_BYTES)
     }
 
     fn stop_cutting(&mut self, now: Tick, rate_to_beat: f64) {

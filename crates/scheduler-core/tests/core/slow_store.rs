@@ -126,3 +126,19 @@ fn a_store_whose_connections_are_each_slow_gets_every_slot() {
         world.finish(run);
     }
 }
+
+#[test]
+fn on_a_slow_store_few_tasks_are_cut_for_a_small_run() {
+    let cuts = |transfer_bytes: u64| {
+        let config = Config { share_scans: false, ..Config::default() };
+        let mut world = World::new(config, 8, 8, [vec![400_000; 400], vec![100; 20]].concat());
+        world.functions.transfer_bytes = Box::new(move |_| transfer_bytes);
+        world.functions.store_delay_ms = Box::new(|_| Some(10));
+        world.submit(Ask::new("large").only(0..400));
+        world.pass(5000);
+        world.submit(Ask::new("small").by("bo").only(400..420));
+        assert!(world.finish("small") < 1000);
+        world.count(Rare::Preempted)
+    };
+    assert!(cuts(0) >= 15 && cuts(2_000_000) <= 5, "{}, {}", cuts(0), cuts(2_000_000));
+}
