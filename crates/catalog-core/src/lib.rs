@@ -42,6 +42,7 @@ pub use state::retractions::{PresentFiles, Retraction};
 pub use state::sabotage::Sabotage;
 pub use state::sabotage::Sabotaged;
 pub use state::store::Records;
+pub use state::txn::only_confirms;
 pub use state::{records, summaries, thresholds, writers};
 pub use views::{fates, hashes, read, refresh, repairs, tip};
 

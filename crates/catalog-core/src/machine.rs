@@ -2,8 +2,10 @@
 //! answer until that transaction and all before it are durable.
 //!
 //! A request with commits is looked at twice. The first look only picks the files worth checking.
-//! The second decides everything afresh, since anything may have happened in between.
+//! The second decides everything afresh, since anything may have happened in between. Most commits
+//! have nothing to check, and are spared the first. If one turns out to need it, its request begins again.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
@@ -12,9 +14,10 @@ use rebundle_model::catalog_link::{
     CONTROL_BYTES, Call, Commit, FILES_PER_REQUEST, JobAnswer, MAX_CALLS_PER_REQUEST, Reply,
     ReplyBody, Request, RequestBody, RequestId,
 };
+use rebundle_model::job::Manifest;
 use rebundle_model::state::{Change, Ticket};
 use rebundle_model::time::{Now, millis};
-use rebundle_model::{JobId, Problem, ProblemKind, Tick, UnixMillis, size};
+use rebundle_model::{JobId, Problem, ProblemKind, RunId, Tick, UnixMillis, size};
 
 use crate::commands::commit::CommitTxn;
 use crate::commands::commit::trials::{Counting, Trials};
@@ -25,7 +28,7 @@ use crate::commands::{
     hash_keys, late_counts, pending_censuses, repair, reservations, restore, runs, stages, tables,
     unchanged, uploads,
 };
-use crate::guards::staged::{Suspects, ToCheck};
+use crate::guards::staged::{Checked, Suspects, ToCheck};
 use crate::panics::{self, Panics};
 use crate::state::load;
 use crate::state::long_reads::{LongReads, RECORDS_PER_TURN};
@@ -41,11 +44,16 @@ use crate::{
 /// With this many requests delayed, being checked or not yet durable, more are refused.
 const MAX_REQUESTS_IN_FLIGHT: usize = 1024;
 
+/// Past this many, the runs whose commits need a first look are found out anew.
+const MAX_WARY_RUNS: usize = 1024;
+
 /// One term of the catalog.
 pub struct Catalog {
     config: Config,
     faults: FaultPlayer,
     suspects: Suspects,
+    /// The runs of which a commit has needed the first look that it was spared.
+    wary_of: BTreeSet<RunId>,
     long_reads: LongReads,
     trials: Trials,
     counting: BTreeMap<CheckId, Counting>,
@@ -68,7 +76,9 @@ struct JobsRequest {
     commits: Vec<Commit>,
     asks: Vec<JobId>,
     seen: BTreeSet<usize>,
-    /// Positions in `commits` of those that may swap, each with the files that must be sound.
+    /// Positions in `commits` of those that are spared the first look.
+    spared: BTreeSet<usize>,
+    /// Positions of the others that may swap, each with the files that must be sound.
     admitted: Vec<(usize, ToCheck)>,
     /// Positions of those that the limit on swaps keeps out.
     deferred: Vec<usize>,
@@ -77,13 +87,41 @@ struct JobsRequest {
 }
 
 impl JobsRequest {
+    fn new(
+        peer: Peer,
+        id: RequestId,
+        commits: Vec<Commit>,
+        asks: Vec<JobId>,
+        seen: BTreeSet<usize>,
+    ) -> Self {
+        let (spared, admitted, deferred, doomed) = Default::default();
+        Self { peer, id, commits, asks, seen, spared, admitted, deferred, doomed }
+    }
+
+    /// Whether the commit would swap in no file but those that a worker has seen.
+    fn seems_checked(&self, index: usize) -> bool {
+        match &self.commits[index].manifest {
+            Manifest::Files(files) | Manifest::Digested { files, .. } => {
+                files.is_empty() || self.seen.contains(&index)
+            }
+            Manifest::Unchanged(digest) => digest.rows == 0,
+            Manifest::Yield => true,
+            Manifest::Restore => false,
+        }
+    }
+
     fn first_look(&mut self, txn: &mut Txn, panics: &Panics, sabotaged: Sabotaged) -> Result<()> {
-        let mut look = |commits| panics.contain(txn, |txn| worth_checking(txn, sabotaged, commits));
-        if let Some(admitted) = look(&self.commits)? {
-            self.admitted = admitted;
+        let due = self.commits.iter().enumerate().filter(|(at, _)| !self.spared.contains(at));
+        let (places, due): (Vec<_>, Vec<_>) = due.map(|(at, it)| (at, it.clone())).unzip();
+        if due.is_empty() {
             return Ok(());
         }
-        for (index, commit) in self.commits.chunks(1).enumerate() {
+        let mut look = |commits| panics.contain(txn, |txn| worth_checking(txn, sabotaged, commits));
+        if let Some(admitted) = look(&due)? {
+            self.admitted = admitted.into_iter().map(|(at, it)| (places[at], it)).collect();
+            return Ok(());
+        }
+        for (index, commit) in places.into_iter().zip(due.chunks(1)) {
             match look(commit)? {
                 Some(its) => self.admitted.extend(its.into_iter().map(|(_, it)| (index, it))),
                 None => self.doomed.push(index),
@@ -114,6 +152,7 @@ impl Catalog {
             config,
             faults: FaultPlayer::new(faults),
             suspects: Suspects::default(),
+            wary_of: BTreeSet::new(),
             long_reads: LongReads::default(),
             trials: Trials::default(),
             counting: BTreeMap::new(),
@@ -177,9 +216,20 @@ impl Catalog {
         self.timers.values().any(is_queued) || self.held.iter().flat_map(|it| &it.1).any(is_held)
     }
 
-    fn receive(&mut self, now: Tick, peer: Peer, request: Request) {
-        if matches!(request.body, RequestBody::Control(_)) && self.is_under_way(peer, request.id) {
-            return self.rare(Rare::RequestJoined);
+    fn receive(&mut self, now: Tick, peer: Peer, mut request: Request) {
+        if request.body.calls() > MAX_CALLS_PER_REQUEST {
+            let parts = request.take_rider().into_iter().chain([request]);
+            return self.actions.extend(parts.map(|it| Action::Reply(peer, too_many(it))));
+        }
+        let carries_jobs = matches!(request.body, RequestBody::Jobs { .. });
+        let mut parts = Vec::from_iter(request.take_rider().into_iter().chain([request]));
+        if matches!(parts[0].body, RequestBody::Control(_)) && self.is_under_way(peer, parts[0].id)
+        {
+            self.rare(Rare::RequestJoined);
+            parts.remove(0);
+            if parts.is_empty() {
+                return;
+            }
         }
         let fate = if self.timers.len() + self.checking.len() + self.held.len()
             >= MAX_REQUESTS_IN_FLIGHT
@@ -187,49 +237,29 @@ impl Catalog {
             self.rare(Rare::RequestRefused);
             Fate::Overloaded
         } else {
-            self.faults.request(now, matches!(request.body, RequestBody::Jobs { .. }))
+            self.faults.request(now, carries_jobs)
         };
         match fate {
             Fate::Overloaded => {
-                let reply = Reply {
-                    id: request.id,
-                    body: ReplyBody::Overloaded,
-                    lookup_ms: 0,
-                    queue_ms: 0,
-                };
-                self.actions.push(Action::Reply(peer, reply));
+                let refusals = parts.iter().map(|it| refusal(it.id, ReplyBody::Overloaded));
+                self.actions.extend(refusals.map(|it| Action::Reply(peer, it)));
             }
             Fate::After(waits) => {
-                for (wait, copy) in waits.iter().zip(std::iter::repeat_n(request, waits.len())) {
-                    self.later(now + *wait, Later::Execute(peer, copy));
+                for (wait, copy) in waits.iter().zip(std::iter::repeat_n(parts, waits.len())) {
+                    copy.into_iter()
+                        .for_each(|it| self.later(now + *wait, Later::Execute(peer, it)));
                 }
             }
         }
     }
 
     fn execute(&mut self, at: Moment, peer: Peer, Request { id, body }: Request) {
-        let too_many = || format!("a request may hold {MAX_CALLS_PER_REQUEST} calls at most");
-        let refusal = match body {
-            RequestBody::Control(calls) if calls.len() > MAX_CALLS_PER_REQUEST => {
-                ReplyBody::Control(vec![Err(Problem::invalid(too_many())); calls.len()])
+        match body {
+            RequestBody::Control(calls) => self.control(at, peer, id, &calls),
+            RequestBody::Jobs { commits, asks, seen, rider: _ } => {
+                self.admit(at, JobsRequest::new(peer, id, commits, asks, seen))
             }
-            RequestBody::Control(calls) => return self.control(at, peer, id, &calls),
-            RequestBody::Jobs { commits, asks, .. }
-                if commits.len() + asks.len() > MAX_CALLS_PER_REQUEST =>
-            {
-                let jobs = commits.into_iter().map(|commit| commit.job).chain(asks);
-                ReplyBody::Jobs(jobs.map(|job| (job, JobAnswer::Rejected(too_many()))).collect())
-            }
-            RequestBody::Jobs { commits, asks, seen } => {
-                let (admitted, deferred, doomed) = Default::default();
-                return self.admit(
-                    at,
-                    JobsRequest { peer, id, commits, asks, seen, admitted, deferred, doomed },
-                );
-            }
-        };
-        self.actions
-            .push(Action::Reply(peer, Reply { id, body: refusal, lookup_ms: 0, queue_ms: 0 }));
+        }
     }
 
     fn control(&mut self, at: Moment, peer: Peer, id: RequestId, calls: &[Call]) {
@@ -237,7 +267,7 @@ impl Catalog {
         let mut trials = std::mem::take(&mut self.trials);
         long_reads
             .begin_turn(at.now.tick, config.records_per_turn.unwrap_or(lowered(RECORDS_PER_TURN)));
-        self.reply_after(at, peer, id, 0, |txn, panics| {
+        let replied = self.reply_after(at, peer, id, 0, |txn, panics| {
             let mut bytes = 0;
             let answers = calls.iter().map(|call| {
                 if bytes >= CONTROL_BYTES {
@@ -253,6 +283,9 @@ impl Catalog {
             });
             answers.collect::<Result<_>>().map(ReplyBody::Control)
         });
+        if replied.is_err() {
+            self.rare(Rare::RecordsUnreadable);
+        }
         for read in long_reads.take_due() {
             self.rare(Rare::LongRead);
             // Its snapshot must show all that its call has seen.
@@ -268,6 +301,13 @@ impl Catalog {
     }
 
     fn admit(&mut self, at: Moment, mut request: JobsRequest) {
+        // Only the first look can count the swaps.
+        let is_spared = |index: &usize| {
+            !self.faults.limits_swaps()
+                && (request.seems_checked(*index) || self.config.spares_any_commit)
+                && !self.wary_of.contains(&request.commits[*index].job.run)
+        };
+        request.spared = (0..request.commits.len()).filter(is_spared).collect();
         let mut txn = Txn::new(at.now.wall, at.records, &self.in_flight);
         let panics = Panics::new(self.config);
         let looked = request.first_look(&mut txn, &panics, self.config.sabotaged);
@@ -304,19 +344,28 @@ impl Catalog {
         sightings: Vec<Sighting>,
         lookup_ms: u64,
     ) {
-        let JobsRequest { peer, id, commits, asks, admitted, deferred, doomed, .. } = request;
+        let JobsRequest { peer, id, commits, asks, seen, spared, admitted, deferred, doomed } =
+            request;
         let mut sightings = sightings.into_iter().chain(std::iter::repeat(Sighting::StoreError));
         let mut checked = BTreeMap::new();
         self.suspects.forget_old(at.now.tick);
         for (index, to_check) in admitted {
             checked.insert(index, self.suspects.check(at.now.tick, to_check, &mut sightings));
         }
-        let sabotaged = self.config.sabotaged;
+        for &index in &spared {
+            let files = if seen.contains(&index) { commits[index].manifest.files() } else { &[] };
+            checked.insert(index, Checked::sound(files));
+        }
+        let (sabotaged, misjudged) = (self.config.sabotaged, RefCell::new(BTreeSet::new()));
         let answer = |txn: &mut Txn, part: Range<usize>, asks: &[JobId]| {
             let mut commit_txn = CommitTxn::load(txn, sabotaged, &commits[part.clone()], asks)?;
             let mut answers = Vec::new();
             for (index, commit) in part.map(|index| (index, &commits[index])) {
                 let answer = match commit_txn.commit(commit, checked.get(&index))? {
+                    JobAnswer::Open if spared.contains(&index) => {
+                        misjudged.borrow_mut().insert(commit.job.run.clone());
+                        JobAnswer::Open
+                    }
                     JobAnswer::Open if deferred.contains(&index) => JobAnswer::Deferred,
                     answer => answer,
                 };
@@ -328,12 +377,12 @@ impl Catalog {
             commit_txn.store()?;
             Ok(answers)
         };
-        self.reply_after(at, peer, id, lookup_ms, |txn, panics| {
+        let answer_all = |txn: &mut Txn, panics: &Panics| -> Result<_> {
             if doomed.is_empty()
                 && let Some(all) =
                     panics.contain(txn, |txn| answer(txn, 0..commits.len(), &asks))?
             {
-                return Ok(ReplyBody::Jobs(all));
+                return Ok(all);
             }
             // A job that the reply leaves out stays unresolved.
             let mut answers = Vec::new();
@@ -352,8 +401,26 @@ impl Catalog {
                     panics.contain(txn, |txn| answer(txn, 0..0, ask))?.into_iter().flatten(),
                 );
             }
-            Ok(ReplyBody::Jobs(answers))
+            Ok(answers)
+        };
+        let replied = self.reply_after(at, peer, id, lookup_ms, |txn, panics| {
+            let answers = answer_all(txn, panics)?;
+            match misjudged.borrow().is_empty() {
+                true => Ok(ReplyBody::Jobs(answers)),
+                false => Err(Problem::unavailable("a commit needs its first look")),
+            }
         });
+        let misjudged = misjudged.into_inner();
+        if !misjudged.is_empty() {
+            self.rare(Rare::FirstLookMissed);
+            if self.wary_of.len() > MAX_WARY_RUNS {
+                self.wary_of.retain(|run| commits.iter().any(|it| it.job.run == *run));
+            }
+            self.wary_of.extend(misjudged);
+            self.admit(at, JobsRequest::new(peer, id, commits, asks, seen));
+        } else if replied.is_err() {
+            self.rare(Rare::RecordsUnreadable);
+        }
     }
 
     fn obey(&mut self, at: Moment, peer: Peer, command: Command) {
@@ -487,16 +554,14 @@ impl Catalog {
         id: RequestId,
         lookup_ms: u64,
         decide: impl FnOnce(&mut Txn, &Panics) -> Result<ReplyBody>,
-    ) {
+    ) -> Result<()> {
         let reply = |txn: &mut Txn, panics: &Panics| {
             Ok(Action::Reply(
                 peer,
                 Reply { id, body: decide(txn, panics)?, lookup_ms, queue_ms: 0 },
             ))
         };
-        if self.transact(at, reply).is_err() {
-            self.rare(Rare::RecordsUnreadable);
-        }
+        self.transact(at, reply)
     }
 
     /// Persists what `decide` writes, and holds the answer that it returns until that is durable.
@@ -553,6 +618,24 @@ impl Catalog {
     fn rare(&mut self, path: Rare) {
         self.actions.push(Action::Note(Note::Rare(path)));
     }
+}
+
+fn refusal(id: RequestId, body: ReplyBody) -> Reply {
+    Reply { id, body, lookup_ms: 0, queue_ms: 0 }
+}
+
+fn too_many(Request { id, body }: Request) -> Reply {
+    let why = || format!("a request may hold {MAX_CALLS_PER_REQUEST} calls at most");
+    let body = match body {
+        RequestBody::Control(calls) => {
+            ReplyBody::Control(vec![Err(Problem::invalid(why())); calls.len()])
+        }
+        RequestBody::Jobs { commits, asks, .. } => {
+            let jobs = commits.into_iter().map(|commit| commit.job).chain(asks);
+            ReplyBody::Jobs(jobs.map(|job| (job, JobAnswer::Rejected(why()))).collect())
+        }
+    };
+    refusal(id, body)
 }
 
 /// Reads the records that a call will read, but for its long reads, so that a store's cache has them.

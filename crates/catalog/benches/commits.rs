@@ -82,11 +82,7 @@ async fn commit(cluster: &mut Cluster, commits: &[Commit]) -> Vec<Duration> {
         while sent.len() < REQUESTS_IN_FLIGHT
             && let Some(commits) = requests.pop_front()
         {
-            cluster.send(RequestBody::Jobs {
-                commits: commits.to_vec(),
-                asks: Vec::new(),
-                seen: [].into(),
-            });
+            cluster.send(RequestBody::jobs(commits.to_vec(), Vec::new()));
             sent.insert(&commits[0].job, (commits, Instant::now()));
         }
         let ReplyBody::Jobs(answers) = cluster.reply().await else {

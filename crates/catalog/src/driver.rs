@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use rebundle_catalog_core::{
     Action, Answer, Catalog, Command, Config, Event, LongRead, Note, Peer, Records, Result,
+    only_confirms,
 };
 use rebundle_iceberg::Warehouse;
 use rebundle_model::Problem;
@@ -93,7 +94,7 @@ impl Driver {
     pub async fn recover(
         node: &Node,
         state: &State,
-        records: &Arc<Recent>,
+        records: &Recent,
         file_checks: &Arc<FileChecks>,
         metrics: &Metrics,
         warehouse: &Warehouse,
@@ -110,7 +111,7 @@ impl Driver {
         let driver = Self {
             core: crate::stored::read(state, move |it| Catalog::recover(config, it)).await?,
             state: state.clone(),
-            records: records.clone(),
+            records: Arc::new(records.for_the_loop(metrics.read_seconds.clone())),
             file_checks: file_checks.clone(),
             metrics: metrics.clone(),
             warehouse: warehouse.clone(),
@@ -168,6 +169,10 @@ impl Driver {
     /// Whoever has hung up asks again, so a reply that cannot be delivered is dropped.
     fn perform(&mut self, action: Action) {
         match action {
+            // Such a batch needs no mark in the data bucket.
+            Action::Persist(ticket, changes) if only_confirms(&changes) => {
+                self.records.submit(ticket, Vec::new())
+            }
             Action::Persist(ticket, changes) => self.records.submit(ticket, changes),
             Action::CheckFiles(check, files) => {
                 let file_checks = self.file_checks.clone();

@@ -89,7 +89,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     let (store, retention) = (Arc::new(node.store().clone()), node.settings().catalog.retention);
     let warehouse = Warehouse::new(Confirmed(state.clone()), store, &bucket.name, retention);
     let inspector = Inspector::new(metrics.inspections.clone());
-    let recent = Arc::new(Recent::new(state.clone()));
+    let recent = Arc::new(Recent::new(&state));
     let file_checks = Arc::new(FileChecks::new(Arc::new(node.store().clone()), inspector.clone()));
     let recovered =
         Driver::recover(&node, &state, &recent, &file_checks, &metrics, &warehouse).await;

@@ -97,14 +97,18 @@ async fn converse(shared: Shared, Link { tx, rx }: Link<Reply, Request>) {
 
 /// The core waits for its reads one request at a time. These overlap, and leave it a warm cache.
 async fn read_ahead(shared: &Shared, request: Request) -> Result<Request, JoinError> {
-    if let RequestBody::Control(calls) = &request.body {
-        rehearse(shared, calls).await;
-        return Ok(request);
+    match &request.body {
+        RequestBody::Control(calls) => {
+            rehearse(shared, calls).await;
+            return Ok(request);
+        }
+        RequestBody::Jobs { rider: Some(rider), .. } => rehearse(shared, &rider.calls).await,
+        RequestBody::Jobs { rider: None, .. } => {}
     }
     let records = shared.recent.clone();
     let read = move || {
         if let RequestBody::Jobs { commits, asks, .. } = &request.body
-            && commits.len() + asks.len() <= MAX_CALLS_PER_REQUEST
+            && request.body.calls() <= MAX_CALLS_PER_REQUEST
         {
             let read = || rebundle_catalog_core::read_ahead(&*records, commits, asks);
             let _the_core_reads_again = catch_unwind(AssertUnwindSafe(read));

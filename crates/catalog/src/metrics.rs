@@ -17,6 +17,7 @@ type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
 pub struct Metrics {
     pub requests: Counter,
     pub busy_seconds: Counter<f64, AtomicU64>,
+    pub read_seconds: Counter<f64, AtomicU64>,
     pub inspections: Gauge,
     pub filtered_files: Gauge,
     runs: Labelled,
@@ -32,6 +33,7 @@ impl Metrics {
         let Self {
             requests,
             busy_seconds,
+            read_seconds,
             inspections,
             filtered_files,
             runs,
@@ -44,6 +46,11 @@ impl Metrics {
             let registry = registry.sub_registry_with_prefix("catalog");
             registry.register("requests", "Requests from schedulers", requests);
             registry.register("busy_seconds", "Time in the one loop that decides", busy_seconds);
+            registry.register(
+                "read_seconds",
+                "The part of that in reads of the state",
+                read_seconds,
+            );
             registry.register(
                 "inspections",
                 "Questions that workers have yet to answer",

@@ -10,9 +10,13 @@
 use std::hash::{BuildHasher, RandomState};
 use std::num::NonZeroUsize;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::{Duration, Instant};
 
 use lru::LruCache;
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use rebundle_catalog_core::{Records, Result};
 use rebundle_model::Problem;
 use rebundle_model::state::{Change, Record, Ticket};
@@ -28,18 +32,44 @@ const LARGEST_KEPT_SCAN_BYTES: usize = 64 << 10;
 /// Keys and folders share this many notes of their last write. Sharing one only costs a needless read.
 const WRITE_NOTES: usize = 1 << 20;
 
+const SLOW_READ: Duration = Duration::from_millis(20);
+
 type Value = Option<Vec<u8>>;
 /// Its keys and limit.
 type Scan = (Range<String>, usize);
 
 pub struct Recent {
     state: State,
-    kept: Mutex<Kept>,
+    kept: Arc<Mutex<Kept>>,
+    /// The time in reads of the state.
+    waited: Counter<f64, AtomicU64>,
 }
 
 impl Recent {
-    pub fn new(state: State) -> Self {
-        Self { state, kept: Mutex::new(Kept::new()) }
+    pub fn new(state: &State) -> Self {
+        let kept = Arc::new(Mutex::new(Kept::new()));
+        Self { state: state.with_own_turns(), kept, waited: Counter::default() }
+    }
+
+    /// The loop's view. Its few reads never queue behind the thousands that are made ahead of it.
+    pub fn for_the_loop(&self, waited: Counter<f64, AtomicU64>) -> Self {
+        Self { state: self.state.with_own_turns(), kept: self.kept.clone(), waited }
+    }
+
+    fn read<T>(&self, first_key: &str, read: impl FnOnce(Stored) -> T) -> T {
+        let started = Instant::now();
+        let found = read(Stored::Latest(self.state.clone()));
+        let waited = started.elapsed();
+        self.waited.inc_by(waited.as_secs_f64());
+        if waited > SLOW_READ {
+            tracing::debug!(
+                first_key,
+                ?waited,
+                total = self.waited.get(),
+                "a read of the state was slow"
+            );
+        }
+        found
     }
 
     /// Every write of the catalog's records must go through here.
@@ -54,9 +84,10 @@ impl Records for Recent {
         let known: Vec<_> = keys.iter().map(|key| self.kept.lock().get(key)).collect();
         let unknown = keys.iter().zip(&known).filter(|(_, known)| known.is_none());
         let unknown: Vec<_> = unknown.map(|(key, _)| key.clone()).collect();
+        let Some(first) = unknown.first() else { return Ok(known.into_iter().flatten().collect()) };
 
         let durable = *self.state.durable().borrow();
-        let values = Stored::Latest(self.state.clone()).get_many(&unknown)?;
+        let values = self.read(first, |it| it.get_many(&unknown))?;
         for (key, value) in unknown.into_iter().zip(&values) {
             self.kept.lock().keep(key, value, durable);
         }
@@ -71,7 +102,7 @@ impl Records for Recent {
             return Ok(found);
         }
         let durable = *self.state.durable().borrow();
-        let found = Stored::Latest(self.state.clone()).scan(scan.0.clone(), limit)?;
+        let found = self.read(&scan.0.start, |it| it.scan(scan.0.clone(), limit))?;
         self.kept.lock().keep_scan(scan, &found, durable);
         Ok(found)
     }

@@ -22,7 +22,7 @@ use crate::{
     BundleId, BundleSet, Epoch, JobId, Problem, RunId, RunSeq, TableId, TableName, UserName,
 };
 
-/// The most commits and asks, or control calls, in one request.
+/// The most commits, asks and control calls in one request, all together.
 pub const MAX_CALLS_PER_REQUEST: usize = 500;
 /// The control call, or the answer, that brings a message to this many bytes is the last in it.
 pub const CONTROL_BYTES: usize = 4 << 20;
@@ -44,6 +44,14 @@ pub struct Request {
     pub body: RequestBody,
 }
 
+impl Request {
+    /// Takes out the control calls that ride in it, as the request that they are answered as.
+    pub fn take_rider(&mut self) -> Option<Self> {
+        let RequestBody::Jobs { rider, .. } = &mut self.body else { return None };
+        rider.take().map(|Rider { id, calls }| Self { id, body: RequestBody::Control(calls) })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RequestBody {
     /// The only kind that injected drops, delays and duplicates apply to.
@@ -52,10 +60,35 @@ pub enum RequestBody {
         asks: Vec<JobId>,
         /// The positions of the commits whose staged files a worker has just looked up and found.
         seen: BTreeSet<usize>,
+        rider: Option<Rider>,
     },
     /// Carried out in order. A call that is answered `Unavailable` has changed nothing, and is to be
     /// sent again. A copy of a request that has no reply yet joins it.
     Control(Vec<Call>),
+}
+
+impl RequestBody {
+    pub fn jobs(commits: Vec<Commit>, asks: Vec<JobId>) -> Self {
+        Self::Jobs { commits, asks, seen: BTreeSet::new(), rider: None }
+    }
+
+    /// What counts against [`MAX_CALLS_PER_REQUEST`].
+    pub fn calls(&self) -> usize {
+        match self {
+            Self::Jobs { commits, asks, rider, .. } => {
+                commits.len() + asks.len() + rider.as_ref().map_or(0, |it| it.calls.len())
+            }
+            Self::Control(calls) => calls.len(),
+        }
+    }
+}
+
+/// Control calls that share a request with jobs, and so take no turn of their own at a limited catalog.
+/// They are carried out first, and have their own reply.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rider {
+    pub id: RequestId,
+    pub calls: Vec<Call>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,6 +34,10 @@ pub struct Config {
     pub workers_look_after: Option<u64>,
     /// In place of the bundles that one step files or seals, so that a test needs no large run.
     pub bundles_per_step: Option<usize>,
+    /// Likewise, in place of the full request that must be waiting for control calls to ride with it.
+    pub jobs_worth_a_ride: Option<usize>,
+    /// Likewise, in place of the changed pages from which on a write waits for the one before.
+    pub pages_worth_gathering: Option<usize>,
     #[cfg(feature = "sabotage")]
     pub sabotage: Option<Sabotage>,
     /// Called after each step of a run, with the place of that step, so that a test can panic there.
@@ -63,6 +67,8 @@ impl Default for Config {
             comparing: Comparing::default(),
             workers_look_after: None,
             bundles_per_step: None,
+            jobs_worth_a_ride: None,
+            pages_worth_gathering: None,
             #[cfg(feature = "sabotage")]
             sabotage: None,
             poison: None,

@@ -31,6 +31,8 @@ pub struct ReadId(pub u64);
 #[derive(Clone, Debug)]
 pub enum Event {
     Tick,
+    /// Every change so far leaves in this step's [`Action::Write`]. Send it before showing what is in memory.
+    Flush,
     /// Gets exactly one [`Action::Answer`], which may have to wait for the catalog.
     Call {
         call: CallId,

@@ -21,7 +21,7 @@ use crate::stored::page::{Brief, PageId, PageRecord};
 pub(crate) struct Jobs {
     single: BTreeMap<BundleId, Job>,
     retired: RangeMap<u64, Retired>,
-    /// They join this step's write.
+    /// They join the next write.
     unsaved: BTreeSet<PageId>,
 }
 
@@ -133,6 +133,10 @@ impl Jobs {
             out.write(Change::delete(stored::job_key(run, bundle)));
         }
         self.unsaved.insert(PageId::of(bundle));
+    }
+
+    pub fn unsaved_pages(&self) -> usize {
+        self.unsaved.len()
     }
 
     pub fn save_pages(&mut self, run: &RunId, out: &mut Outbox) {

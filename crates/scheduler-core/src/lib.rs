@@ -54,6 +54,12 @@ use runs::{Calls, RecentWrites};
 use stored::Header;
 use work::{Arrivals, Fleet, Heat, Inspections, Scans, Sources};
 
+/// For what each job looks up many times. Its order does not follow its hashes, so a seed replays.
+type IndexMap<K, V> = indexmap::IndexMap<K, V, foldhash::fast::FixedState>;
+type IndexSet<T> = indexmap::IndexSet<T, foldhash::fast::FixedState>;
+
+/// With this many pages of jobs to write, the next steps will probably change the same ones again.
+const PAGES_WORTH_GATHERING: usize = 32;
 /// The longest that a running scheduler goes without an event.
 const SWEEP_EVERY: Duration = Duration::from_millis(250);
 /// A longer gap between events means that this process was paused, and heard no heartbeats.
@@ -73,8 +79,8 @@ pub struct Scheduler {
     out: Outbox,
     panics: Panics,
 
-    /// Runs that are opening, queued or running.
-    runs: BTreeMap<RunId, Run>,
+    /// Runs that are opening, queued or running, in the order of their IDs.
+    runs: IndexMap<RunId, Run>,
     /// Those that may be given work: they hold one of the `max_active` places, or borrow idle slots.
     active: BTreeSet<RunId>,
     queue_changed: bool,
@@ -103,11 +109,17 @@ impl Scheduler {
     pub fn step_all(&mut self, now: Now, events: impl IntoIterator<Item = Event>) -> Vec<Action> {
         self.awake = self.awake + (now.tick - self.now.tick).min(LONGEST_GAP);
         self.now = Now { tick: now.tick.max(self.now.tick), wall: now.wall };
+        let mut must_write = false;
         for event in events {
+            must_write |= matches!(event, Event::Flush);
             self.handle(event);
         }
         loop {
             self.advance();
+            if !must_write && self.gathers_changes() {
+                self.out.count(Rare::ChangesGathered);
+                return self.out.take_actions();
+            }
             for run in self.runs.values_mut() {
                 run.jobs.save_pages(&run.header.run, &mut self.out);
             }
@@ -117,6 +129,14 @@ impl Scheduler {
             }
             ready.into_iter().for_each(|then| self.proceed(then));
         }
+    }
+
+    /// The store takes one group of writes at a time. So changes lose nothing by waiting here for the
+    /// last, and each page is then encoded once for all of them.
+    fn gathers_changes(&self) -> bool {
+        let pages = || self.runs.values().map(|run| run.jobs.unsaved_pages()).sum::<usize>();
+        self.out.may_gather()
+            && pages() >= self.config.pages_worth_gathering.unwrap_or(PAGES_WORTH_GATHERING)
     }
 
     /// When to send [`Event::Tick`], if no other event comes first.
@@ -131,7 +151,7 @@ impl Scheduler {
 
     fn handle(&mut self, event: Event) {
         match event {
-            Event::Tick => {}
+            Event::Tick | Event::Flush => {}
             Event::Call { call, command } => self.on_call(call, command),
             Event::Durable(ticket) => self.on_durable(ticket),
             Event::Loaded { read, records } => self.on_loaded(read, records),

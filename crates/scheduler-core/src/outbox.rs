@@ -79,6 +79,12 @@ impl Outbox {
         &self.rare_paths
     }
 
+    /// Whether a write is under way, and nobody is about to be told what may rest on later changes.
+    pub fn may_gather(&self) -> bool {
+        let answers = |action: &Action| matches!(action, Action::Answer { .. });
+        !self.unfinished_writes.is_empty() && !self.actions.iter().any(answers)
+    }
+
     /// Turns the changes into one write. Returns the steps that have nothing to wait for.
     pub fn flush(&mut self) -> Vec<Then> {
         if !self.changes.is_empty() {

@@ -138,7 +138,7 @@ impl Scheduler {
         if self.now.wall - self.panics.recovered_at >= STRAYS_KEPT {
             let counted = self.panics.counts.iter().flat_map(BTreeMap::keys);
             let is_stray =
-                |id: &&RunId| !self.runs.contains_key(id) && !self.ended.contains_key(id);
+                |id: &&RunId| !self.runs.contains_key(*id) && !self.ended.contains_key(id);
             for id in Vec::from_iter(counted.filter(is_stray).cloned()) {
                 self.forgive_panics(&id);
             }

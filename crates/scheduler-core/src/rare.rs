@@ -13,6 +13,7 @@ pub enum Rare {
     OpenWaitedItsTurn,
     OpenRecovered,
     ControlResent,
+    CallsRodeWithJobs,
     Queued,
     GaveWayToSmallRun,
     BorrowedIdleSlots,
@@ -56,6 +57,7 @@ pub enum Rare {
     DigestedInVain,
     UploadStopped,
 
+    ChangesGathered,
     SeenByWorker,
     MissedByWorker,
     LookGivenUp,

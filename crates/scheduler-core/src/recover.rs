@@ -43,7 +43,7 @@ impl Scheduler {
             next_sweep: now.tick,
             out: Outbox::default(),
             panics: Panics::recover(live, now.wall)?,
-            runs: BTreeMap::new(),
+            runs: Default::default(),
             active: BTreeSet::new(),
             queue_changed: true,
             resuming: BTreeMap::new(),
@@ -68,7 +68,7 @@ impl Scheduler {
                 let (spec, jobs) = stored::decode_run(&header.run, own)?;
                 let run = Run::new(header, spec, jobs, now.tick);
                 let id = run.id().clone();
-                scheduler.runs.insert(id.clone(), run);
+                scheduler.runs.insert_sorted(id.clone(), run);
                 if scheduler.panics.is_parked(&id) {
                     scheduler.park(&id);
                 } else if let Err(panicked) =

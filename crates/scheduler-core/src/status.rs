@@ -78,6 +78,16 @@ impl Scheduler {
         }
     }
 
+    /// The jobs of the backlog, by what they wait for.
+    pub fn commits_by_stage(&self) -> impl Iterator<Item = (&'static str, usize)> {
+        self.catalog.queue.by_stage().into_iter()
+    }
+
+    /// The full requests that may be in flight.
+    pub fn commit_window(&self) -> usize {
+        self.catalog.pace.full_batches_at_once()
+    }
+
     fn status_of(&self, now: Tick, run: &Run) -> Option<RunStatus> {
         let mut stored = run.header.status().filter(|_| run.is_visible())?;
         if run.counts.unresolved > 0

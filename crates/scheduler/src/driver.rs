@@ -199,6 +199,7 @@ impl Driver {
             if at.tick >= self.scheduler.next_wake() {
                 events.push(Event::Tick);
             }
+            events.extend(queries.first().map(|_| Event::Flush));
             if !events.is_empty() {
                 match self.scheduler.catching(|it| it.step_all(at, events.drain(..))) {
                     Ok(actions) => actions.into_iter().for_each(|action| self.perform(action)),

@@ -27,6 +27,8 @@ struct Metrics {
     unresolved: Level,
     oldest_unresolved: Level,
     backlog: Level,
+    commits: Family<Label, Level>,
+    window: Level,
     requests_sent: Counter,
     requests_refused: Counter,
     workers: Level,
@@ -69,6 +71,8 @@ impl Metrics {
             self.oldest_unresolved,
         );
         registry.register("commit_backlog", "Sealed jobs with no outcome yet", self.backlog);
+        registry.register("commits_under_way", "Those jobs, by what they wait for", self.commits);
+        registry.register("catalog_window", "Full requests that may be in flight", self.window);
         registry.register("catalog_requests_sent", "Requests to the catalog", self.requests_sent);
         registry.register(
             "catalog_requests_refused",
@@ -94,6 +98,10 @@ impl Metrics {
         self.unresolved.set(pressure.unresolved as f64);
         self.oldest_unresolved.set(pressure.oldest_unresolved_ms as f64 / 1000.0);
         self.backlog.set(pressure.backlog as f64);
+        for (stage, count) in core.commits_by_stage() {
+            self.commits.get_or_create(&[("stage", stage.into())]).set(count as f64);
+        }
+        self.window.set(core.commit_window() as f64);
         raise(&self.requests_sent, pressure.requests_sent);
         raise(&self.requests_refused, pressure.requests_refused);
         for (path, count) in core.rare_paths() {

@@ -121,7 +121,7 @@ impl Anchor<'_> {
             knocks.send_replace(());
             let changes = vec![Change::put(RESTORES_KEY.into(), &restores)];
             if let Some(queue) = queue.upgrade() {
-                let _fails_once_ended = queue.send(Batch { changes, ticket: None, done: None });
+                let _fails_once_ended = queue.send(Batch { changes, ..Batch::default() });
             }
         }));
         if !is_holder {

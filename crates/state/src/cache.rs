@@ -8,11 +8,14 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use object_store::path::Path;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync};
 use rebundle_model::api::nodes::Role;
 use slatedb::db_cache::{CacheFetch, CacheLoader, CachedEntry, CachedKey, DbCache};
-use slatedb::{BlockCachePolicy, CacheTarget, Db, DbBuilder, DbCacheManagerOps, Error};
+use slatedb::{
+    BlockCachePolicy, CacheTarget, Db, DbBuilder, DbCacheManagerOps, Error, SstBlockSize,
+};
 
 use crate::Term;
 
@@ -22,17 +25,45 @@ const CATALOG_BYTES: u64 = 256 << 20;
 const SCHEDULER_BYTES: u64 = 32 << 20;
 /// Few, because a table's index has to fit in one of them.
 const SHARDS: usize = 4;
-const BLOCK_BYTES: u64 = 4 << 10;
+/// Neighbours are mostly read together, and compress far better together.
+const BLOCK_SIZE: SstBlockSize = SstBlockSize::Block16Kib;
+/// A new term fills this part of the cache's size with its newest tables, counted as they are compressed.
+const WARMED_PART: u64 = 16;
+const WARMED_AT_ONCE: usize = 64;
 /// About what an entry takes beside its content.
 const ENTRY_BYTES: u64 = 256;
 const EVICT_EVERY: Duration = Duration::from_secs(1);
 
+fn bytes_for(role: Role) -> u64 {
+    if role == Role::Catalog { CATALOG_BYTES } else { SCHEDULER_BYTES }
+}
+
 pub(crate) fn add_to(builder: DbBuilder<Path>, role: Role) -> DbBuilder<Path> {
-    let bytes = if role == Role::Catalog { CATALOG_BYTES } else { SCHEDULER_BYTES };
     let on_flush = [CacheTarget::Index, CacheTarget::Filters];
     builder
-        .with_db_cache(Arc::new(Cache::new(bytes)), 0)
+        .with_sst_block_size(BLOCK_SIZE)
+        .with_db_cache(Arc::new(Cache::new(bytes_for(role))), 0)
         .with_block_cache_policy(BlockCachePolicy::default().with_flush_targets(&on_flush))
+}
+
+/// Loads side by side what a new term's first reads would ask for one after another: each table's
+/// filter and index, and the newest records.
+pub(crate) async fn warm(db: Arc<Db>, role: Role, term: Term) {
+    let (manifest, mut room) = (db.manifest(), bytes_for(role) / WARMED_PART);
+    let mut loads = Vec::new();
+    for table in manifest.all_sst_views().map(|view| &view.sst) {
+        let left = room.checked_sub(table.estimate_size());
+        room = left.unwrap_or(room);
+        let rest = left.map_or(CacheTarget::Index, |_| CacheTarget::data::<&[u8], _>(..));
+        loads.extend([CacheTarget::Filters, rest].map(|target| (table.id, target)));
+    }
+    let load = async |(table, target)| {
+        let _a_read_tries_again = db.warm_sst(table, &[target]).await;
+    };
+    tokio::select! {
+        _ = term.over() => {}
+        () = stream::iter(loads).for_each_concurrent(WARMED_AT_ONCE, load) => {}
+    }
 }
 
 /// Evicts each table that leaves the manifest, until the term is over.
@@ -69,7 +100,7 @@ struct Cache(sync::Cache<CachedKey, CachedEntry, Bytes>);
 impl Cache {
     fn new(bytes: u64) -> Self {
         let options = (OptionsBuilder::new().shards(SHARDS).weight_capacity(bytes))
-            .estimated_items_capacity((bytes / BLOCK_BYTES) as usize)
+            .estimated_items_capacity(bytes as usize / BLOCK_SIZE.as_bytes())
             .build()
             .expect("both capacities are given");
         Self(sync::Cache::with_options(

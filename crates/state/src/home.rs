@@ -24,14 +24,14 @@ use crate::checks::{Bucket, newer_format};
 use crate::checksum::Corrupt;
 use crate::clock::Clock;
 use crate::damage::{self, DAMAGE_PAUSE, Guard, TRIES_BEFORE_DAMAGED};
-use crate::lease::{LeaderLease, Sighting};
+use crate::lease::{LeaderLease, Renewal, Sighting};
 use crate::log::Log;
 use crate::objects::Objects;
 use crate::read::Reader;
 use crate::reader::StateReader;
 use crate::stamp::Stamp;
 use crate::unacknowledged::{self, Unacknowledged};
-use crate::writer::{self, Progress};
+use crate::writer::{self, Progress, Writer};
 use crate::{Ended, State, Term, VERSION_KEY, cache};
 
 const MEMTABLE_BYTES: usize = 16 << 20;
@@ -128,7 +128,7 @@ impl Home {
             AbortOnDropHandle::new(tokio::spawn(held.keep(term.clone(), unacknowledged.clone())));
         let excludes = Bucket::of_state(&*self.store).still_excludes().await;
         excludes.map_err(|halt| Setback::Ended(Ended::Halted(halt)))?;
-        let state = self.open(epoch, &term, unacknowledged).await?;
+        let state = self.open(epoch, &term, unacknowledged, lease.renewal.clone()).await?;
         keeper.detach();
         Ok(state)
     }
@@ -145,6 +145,7 @@ impl Home {
         last_epoch: u64,
         term: &Term,
         unacknowledged: Arc<Unacknowledged>,
+        renewal: Renewal,
     ) -> Result<State, Setback> {
         // Compaction starts as the state opens, so the clock must be set for it by then.
         let (clock, admin) = (Arc::new(Clock::default()), self.admin());
@@ -188,14 +189,15 @@ impl Home {
         let progress = Arc::new(Progress::new(inherited));
         let audit = Audit::begin(self.store.clone(), self.db_path(), db.clone()).await;
         tokio::spawn(audit.keep(self.role, term.clone(), progress.version.subscribe(), inherited));
-        tokio::spawn(writer::run(
-            db.clone(),
-            term.clone(),
-            progress.clone(),
-            unacknowledged.clone(),
+        let writer = Writer {
+            db: db.clone(),
+            term: term.clone(),
+            progress: progress.clone(),
+            unacknowledged: unacknowledged.clone(),
             log,
-            batches,
-        ));
+            renewal,
+        };
+        tokio::spawn(writer.run(batches));
         let guard = Arc::new(Guard {
             role: self.role,
             store: self.store.clone(),
@@ -205,6 +207,7 @@ impl Home {
             unacknowledged,
         });
         tokio::spawn(guard.clone().patrol(admin));
+        tokio::spawn(cache::warm(db.clone(), self.role, term.clone()));
         tokio::spawn(cache::evict_replaced_tables(db.clone(), term.clone()));
         let epoch = Epoch(db.manifest().writer_epoch());
         Ok(State {

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use parking_lot::Mutex;
 use rebundle_model::api::nodes::Role;
 use rebundle_settings::Halt;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,8 @@ const POLLS_IF_GONE: u32 = 3;
 const POLLS_IF_FROZEN: u32 = 5;
 /// Polls without a change, before a holder that may be alive loses the lease.
 const POLLS_IF_SILENT: u32 = 16;
+/// No standby claims a lease this soon after a renewal was sent, since its polls take longer.
+const FRESH_FOR: Duration = POLL_EVERY.saturating_mul(POLLS_IF_GONE);
 /// A request that hangs on a dead connection must not use up the holder's time.
 const FIRST_RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a lease must be unreadable, on a store that lists it promptly, before a standby gives it
@@ -62,6 +65,18 @@ pub(crate) struct Sighting {
     version: Option<UpdateVersion>,
 }
 
+/// When this process sent the latest renewal that was stored.
+#[derive(Clone, Default)]
+pub(crate) struct Renewal(Arc<Mutex<Option<Instant>>>);
+
+impl Renewal {
+    /// Whether no takeover can have begun, if the clocks run at one speed. That may save a wait, but
+    /// never a check.
+    pub fn is_fresh(&self) -> bool {
+        self.0.lock().is_some_and(|sent| sent.elapsed() < FRESH_FOR)
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct LeaderLease {
     store: Arc<dyn ObjectStore>,
@@ -74,6 +89,7 @@ pub(crate) struct LeaderLease {
     stored_by_then: Option<Path>,
     /// How long a read may take. It grows on a slow store.
     patience: Duration,
+    pub renewal: Renewal,
 }
 
 impl LeaderLease {
@@ -86,6 +102,7 @@ impl LeaderLease {
             highest_serial: 0,
             stored_by_then: None,
             patience: FIRST_RENEWAL_TIMEOUT,
+            renewal: Renewal::default(),
         }
     }
 
@@ -188,6 +205,7 @@ impl LeaderLease {
             Record { serial, holder: Some(holder.clone()), stored: stored.map(Path::to_string) };
         let generation = old.generation + u64::from(old.version.is_none());
         let condition = old.version.clone().map_or(PutMode::Create, PutMode::Update);
+        let sent = Instant::now();
         match self
             .store
             .put_opts(&self.path(generation), json(&record).into(), condition.into())
@@ -196,6 +214,7 @@ impl LeaderLease {
             Ok(written) => {
                 (self.generation, self.highest_serial) = (generation, record.serial);
                 self.stored_by_then = stored.cloned();
+                *self.renewal.0.lock() = Some(sent);
                 Some(Sighting { generation, record, version: Some(written.into()) })
             }
             Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => None,

@@ -95,7 +95,7 @@ impl State {
     /// Queues one atomic batch. [`State::durable`] reaches `ticket` once it is on the store.
     pub fn submit(&self, ticket: Ticket, changes: Vec<Change>) {
         let _fails_once_ended =
-            self.queue.send(Batch { changes, ticket: Some(ticket), done: None });
+            self.queue.send(Batch { changes, ticket: Some(ticket), ..Batch::default() });
     }
 
     /// The highest ticket that is durable, as are all before it.
@@ -105,8 +105,17 @@ impl State {
 
     /// Queues one atomic batch now, and resolves once it is durable.
     pub fn commit(&self, changes: Vec<Change>) -> impl Future<Output = Result<(), Ended>> + use<> {
+        self.until_done(Batch { changes, ..Batch::default() })
+    }
+
+    /// Resolves once all that is queued now is durable. It writes nothing, and so proves nothing more.
+    pub fn flushed(&self) -> impl Future<Output = Result<(), Ended>> + use<> {
+        self.until_done(Batch { only_waits: true, ..Batch::default() })
+    }
+
+    fn until_done(&self, batch: Batch) -> impl Future<Output = Result<(), Ended>> + use<> {
         let (done, durable) = oneshot::channel();
-        let _fails_once_ended = self.queue.send(Batch { changes, ticket: None, done: Some(done) });
+        let _fails_once_ended = self.queue.send(Batch { done: Some(done), ..batch });
         let term = self.term.clone();
         async move { term.during(durable).await }
     }
@@ -116,6 +125,12 @@ impl State {
     /// It is a real write, since a fenced SlateDB notices nothing less. Concurrent calls share one.
     pub fn confirm(&self) -> impl Future<Output = Result<(), Ended>> + use<> {
         self.commit(Vec::new())
+    }
+
+    /// A handle whose reads wait their turns apart from those of all others.
+    #[must_use]
+    pub fn with_own_turns(&self) -> Self {
+        Self { reader: Reader::new(self.reader.guard.clone()), ..self.clone() }
     }
 
     pub async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, Ended> {

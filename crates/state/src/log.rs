@@ -67,7 +67,7 @@ impl Log {
         Ok(())
     }
 
-    /// Fails if a successor has opened the state. Call it after a write, and before reporting it.
+    /// Fails if a successor has opened the state. Call it after a change, and before reporting it.
     ///
     /// The successor's fence should have refused that write. But MinIO lets a condition pass if it
     /// cannot read the object, as when its machines are restarted in turn. A successor writes a

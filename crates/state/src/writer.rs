@@ -1,10 +1,13 @@
 //! Group commit: whatever was queued during one PUT goes into the next.
 //!
-//! There is no timer. A lone batch waits for one PUT, and an idle writer sends nothing.
+//! There is no timer, and an idle writer sends nothing. A change waits for two round trips to the store,
+//! and a confirmation for one.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
+use futures::FutureExt;
+use futures::future::try_join;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rebundle_model::UnixMillis;
 use rebundle_model::state::{Change, StateVersion, Ticket};
@@ -13,6 +16,7 @@ use slatedb::{Db, WriteBatch};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::anchor::Marks;
+use crate::lease::Renewal;
 use crate::log::Log;
 use crate::stamp::Stamp;
 use crate::unacknowledged::Unacknowledged;
@@ -23,10 +27,13 @@ const GROUP_BYTES: usize = 8 << 20;
 /// A successor fetches each log object since the last flush. SlateDB would let 4,096 pile up.
 const GROUPS_PER_FLUSH: u64 = 256;
 
+#[derive(Default)]
 pub(crate) struct Batch {
     pub changes: Vec<Change>,
     pub ticket: Option<Ticket>,
     pub done: Option<oneshot::Sender<()>>,
+    /// It is done when those before it are, and begins no group.
+    pub only_waits: bool,
 }
 
 /// What is durable so far.
@@ -54,33 +61,127 @@ impl Progress {
     }
 }
 
-/// Writes until the term ends or every handle is gone, and then closes the database.
-pub(crate) async fn run(
-    db: Arc<Db>,
-    term: Term,
-    progress: Arc<Progress>,
-    unacknowledged: Arc<Unacknowledged>,
-    log: Log,
-    mut queue: mpsc::UnboundedReceiver<Batch>,
-) {
-    let flush_due = Notify::new();
-    let mut status = db.subscribe();
-    // Outlives the term, so that those who wait learn the real reason for its end.
-    let mut waiting = Vec::new();
-    let work = async {
-        tokio::select! {
-            outcome = write_groups(&db, &term, &progress, (&unacknowledged, &log), &mut queue, &mut waiting, &flush_due) => outcome,
-            outcome = flush_when_due(&db, &flush_due) => outcome,
-            // A database that closed by itself, as when fenced, says why on the next call.
-            () = async { drop(status.wait_for(|it| it.close_reason.is_some()).await) } => {
-                db.snapshot().map(drop)
+pub(crate) struct Writer {
+    pub db: Arc<Db>,
+    pub term: Term,
+    pub progress: Arc<Progress>,
+    pub unacknowledged: Arc<Unacknowledged>,
+    pub log: Log,
+    pub renewal: Renewal,
+}
+
+impl Writer {
+    /// Writes until the term ends or every handle is gone, and then closes the database.
+    pub async fn run(self, mut queue: mpsc::UnboundedReceiver<Batch>) {
+        let (Self { db, term, .. }, flush_due) = (&self, Notify::new());
+        let mut status = db.subscribe();
+        // Outlives the term, so that those who wait learn the real reason for its end.
+        let mut waiting = Vec::new();
+        let work = async {
+            tokio::select! {
+                outcome = self.write_groups(&mut queue, &mut waiting, &flush_due) => outcome,
+                outcome = flush_when_due(db, &flush_due) => outcome,
+                // A database that closed by itself, as when fenced, says why on the next call.
+                () = async { drop(status.wait_for(|it| it.close_reason.is_some()).await) } => {
+                    db.snapshot().map(drop)
+                }
+            }
+        };
+        if term.during(work).await.is_ok() {
+            term.end(Ended::Deposed("it closed its state".into()));
+        }
+        close(db).await;
+    }
+
+    async fn write_groups(
+        &self,
+        queue: &mut mpsc::UnboundedReceiver<Batch>,
+        waiting: &mut Vec<oneshot::Sender<()>>,
+        flush_due: &Notify,
+    ) -> Result<(), slatedb::Error> {
+        let progress = &self.progress;
+        while let Some(first) = queue.recv().await {
+            if first.only_waits {
+                let _caller_left = first.done.map(|done| done.send(()));
+                continue;
+            }
+            let started = Instant::now();
+            let version = StateVersion(progress.version.borrow().0 + 1);
+            let mut group = WriteBatch::new();
+            group.put(term_key(self.term.id), version.0.to_string());
+            let (mut bytes, mut last_ticket) = (0, None);
+            let mut next = Some(first);
+            while let Some(Batch { changes, ticket, done, only_waits: _ }) = next {
+                for Change { key, value } in changes {
+                    bytes += key.len() + value.as_ref().map_or(0, Vec::len);
+                    match value {
+                        Some(value) => group.put_bytes(stored_key(&key).into(), value.into()),
+                        None => group.delete(stored_key(&key)),
+                    }
+                }
+                last_ticket = ticket.or(last_ticket);
+                waiting.extend(done);
+                next = if bytes < GROUP_BYTES { queue.try_recv().ok() } else { None };
+            }
+            group.put(VERSION_KEY, Stamp::of(version));
+            if bytes > 0 {
+                self.change(group).await?
+            } else {
+                self.confirm(group).await?
+            }
+
+            // The version goes first, so that no answer leaves with a version older than its write.
+            progress.version.send_replace(version);
+            if let Some(ticket) = last_ticket {
+                progress.ticket.send_replace(ticket);
+            }
+            for done in waiting.drain(..) {
+                let _caller_left = done.send(());
+            }
+            progress.write_seconds.observe(started.elapsed().as_secs_f64());
+            if version.0.is_multiple_of(GROUPS_PER_FLUSH) {
+                flush_due.notify_one();
             }
         }
-    };
-    if term.during(work).await.is_ok() {
-        term.end(Ended::Deposed("it closed its state".into()));
+        Ok(())
     }
-    close(&db).await;
+
+    async fn change(&self, mut group: WriteBatch) -> Result<(), slatedb::Error> {
+        let (gathered, marks) = (rebundle_settings::host::now().wall, self.progress.marks.get());
+        if let Some(Change { key, value: Some(count) }) = marks.map(|marks| marks.count()) {
+            group.put(stored_key(&key), count);
+        }
+        self.store(group).await?;
+        let is_ours = self.log.is_still_ours(&self.db);
+        let mark = async {
+            if let Some(marks) = marks
+                && marks.make(&self.term).await
+            {
+                *self.progress.marked_until.lock() = gathered;
+            }
+        };
+        // The mark of a write that a successor lacks would halt that successor.
+        if self.renewal.is_fresh() {
+            return try_join(is_ours, mark.map(Ok)).await.map(drop);
+        }
+        is_ours.await?;
+        mark.await;
+        Ok(())
+    }
+
+    /// It has nothing that a successor must inherit, so either proof may come first.
+    async fn confirm(&self, group: WriteBatch) -> Result<(), slatedb::Error> {
+        try_join(self.store(group), self.log.is_still_ours(&self.db)).await?;
+        // Its version, once other nodes had heard of it, would halt a successor that lacks it.
+        if self.renewal.is_fresh() { Ok(()) } else { self.log.is_still_ours(&self.db).await }
+    }
+
+    async fn store(&self, group: WriteBatch) -> Result<(), slatedb::Error> {
+        let written = self.db.write(group).await?;
+        self.db.flush().await?;
+        written.await_durable().await?;
+        self.unacknowledged.settle(&self.db).await
+    }
 }
 
 pub(crate) async fn close(db: &Db) {
@@ -88,68 +189,6 @@ pub(crate) async fn close(db: &Db) {
     if let Err(error) = db.close_with_options(without_flush).await {
         tracing::debug!(%error, "closing the state");
     }
-}
-
-async fn write_groups(
-    db: &Db,
-    term: &Term,
-    progress: &Progress,
-    (unacknowledged, log): (&Unacknowledged, &Log),
-    queue: &mut mpsc::UnboundedReceiver<Batch>,
-    waiting: &mut Vec<oneshot::Sender<()>>,
-    flush_due: &Notify,
-) -> Result<(), slatedb::Error> {
-    while let Some(first) = queue.recv().await {
-        let started = Instant::now();
-        let version = StateVersion(progress.version.borrow().0 + 1);
-        let mut group = WriteBatch::new();
-        group.put(term_key(term.id), version.0.to_string());
-        let (mut bytes, mut last_ticket) = (0, None);
-        let mut next = Some(first);
-        while let Some(Batch { changes, ticket, done }) = next {
-            for Change { key, value } in changes {
-                bytes += key.len() + value.as_ref().map_or(0, Vec::len);
-                match value {
-                    Some(value) => group.put_bytes(stored_key(&key).into(), value.into()),
-                    None => group.delete(stored_key(&key)),
-                }
-            }
-            last_ticket = ticket.or(last_ticket);
-            waiting.extend(done);
-            next = if bytes < GROUP_BYTES { queue.try_recv().ok() } else { None };
-        }
-
-        let gathered = rebundle_settings::host::now().wall;
-        group.put(VERSION_KEY, Stamp::of(version));
-        let marks = progress.marks.get().filter(|_| bytes > 0);
-        if let Some(Change { key, value: Some(count) }) = marks.map(|marks| marks.count()) {
-            group.put(stored_key(&key), count);
-        }
-        let written = db.write(group).await?;
-        db.flush().await?;
-        written.await_durable().await?;
-        unacknowledged.settle(db).await?;
-        log.is_still_ours(db).await?;
-        if let Some(marks) = marks
-            && marks.make(term).await
-        {
-            *progress.marked_until.lock() = gathered;
-        }
-
-        // The version goes first, so that no answer leaves with a version older than its write.
-        progress.version.send_replace(version);
-        if let Some(ticket) = last_ticket {
-            progress.ticket.send_replace(ticket);
-        }
-        for done in waiting.drain(..) {
-            let _caller_left = done.send(());
-        }
-        progress.write_seconds.observe(started.elapsed().as_secs_f64());
-        if version.0.is_multiple_of(GROUPS_PER_FLUSH) {
-            flush_due.notify_one();
-        }
-    }
-    Ok(())
 }
 
 async fn flush_when_due(db: &Db, due: &Notify) -> Result<(), slatedb::Error> {

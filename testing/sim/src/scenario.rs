@@ -153,6 +153,8 @@ impl Scenario {
             max_backlog: dice.pick(&[1, 50_000, 50_000]),
             max_riders: if seed % 3 == 2 { 2 } else { 0 },
             workers_look_after: [None, Some(0), Some(2)][(seed / 3 % 3) as usize],
+            pages_worth_gathering: (seed % 7 == 3).then_some(1),
+            jobs_worth_a_ride: (seed % 4 == 2).then_some(1),
             ..scheduler::Config::default()
         };
         let retention = seconds(dice.pick(&[0, 0, 4, 600]));
@@ -166,6 +168,7 @@ impl Scenario {
                 fresh_key: Some(DigestKey(Digest(0))),
                 // Its tables are too small for a long read otherwise.
                 records_per_turn: (seed % 5 == 4).then_some(2),
+                spares_any_commit: seed % 11 == 7,
                 ..catalog::Config::default()
             },
             workers: dice.within(1..=4),

@@ -16,6 +16,8 @@ pub struct Config {
     pub fresh_key: Option<DigestKey>,
     /// In place of [`crate::RECORDS_PER_TURN`], so that a test needs no large table for a long read.
     pub records_per_turn: Option<u64>,
+    /// Even a commit that is sure to need its first look is tried without, so that a test meets that path.
+    pub spares_any_commit: bool,
     /// Set by the server. A test would rather fail.
     pub catches_panics: bool,
     pub sabotaged: Sabotaged,

@@ -90,6 +90,10 @@ impl FaultPlayer {
         )
     }
 
+    pub fn limits_swaps(&self) -> bool {
+        self.swaps.is_some()
+    }
+
     /// How many of one request's swaps may go ahead, and how long the request waits first.
     pub fn swaps(&mut self, now: Tick, wanted: usize) -> (usize, Duration) {
         let turns = std::iter::from_fn(|| Turns::take(&mut self.swaps, now, LONGEST_SWAP_WAIT));

@@ -94,6 +94,13 @@ pub struct Checked {
     pub verdict: Verdict,
 }
 
+impl Checked {
+    /// It counts only for a swap of these very files, with nothing to compare.
+    pub fn sound(files: &[DataFile]) -> Self {
+        Self { files: files.to_vec(), comparison: None, verdict: Verdict::Sound }
+    }
+}
+
 /// Files that were not found, or not shown, when last looked at.
 #[derive(Default)]
 pub struct Suspects(BTreeMap<(String, Miss), Misses>);

@@ -48,6 +48,7 @@ pub enum Rare {
     AskedWhileOpen,
     FileSuspected,
     FileUnchecked,
+    FirstLookMissed,
     LaterGeneration,
     ExpiryHeldByPin,
 }

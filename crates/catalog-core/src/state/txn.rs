@@ -19,6 +19,11 @@ use crate::{Note, Rare, Records, Result};
 /// Keys and their new values. None deletes.
 pub type Batch = BTreeMap<String, Option<Vec<u8>>>;
 
+/// Whether a transaction that has [finished](Txn::finish) with these wrote nothing of its own.
+pub fn only_confirms(changes: &[Change]) -> bool {
+    matches!(changes, [only] if only.key == String::from(keys::last_write()))
+}
+
 pub struct Txn<'a> {
     pub now: UnixMillis,
     stored: &'a dyn Records,

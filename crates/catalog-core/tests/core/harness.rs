@@ -230,7 +230,7 @@ impl Harness {
 
     pub fn send_jobs(&mut self, commits: &[Commit], asks: &[&str]) {
         let asks = asks.iter().map(|job| id(job)).collect();
-        self.send(RequestBody::Jobs { commits: commits.to_vec(), asks, seen: [].into() });
+        self.send(RequestBody::jobs(commits.to_vec(), asks));
     }
 
     /// Takes every answer about a job that has come so far.

@@ -55,8 +55,7 @@ fn reply(harness: &mut Harness, poison: &[&str], body: RequestBody) -> ReplyBody
 }
 
 fn jobs(harness: &mut Harness, poison: &[&str], commits: &[Commit], ask: &str) -> Vec<JobAnswer> {
-    let body =
-        RequestBody::Jobs { commits: commits.to_vec(), asks: vec![id(ask)], seen: [].into() };
+    let body = RequestBody::jobs(commits.to_vec(), vec![id(ask)]);
     let ReplyBody::Jobs(answers) = reply(harness, poison, body) else { panic!() };
     answers.into_iter().map(|(_, answer)| answer).collect()
 }

@@ -55,11 +55,7 @@ async fn stand_in() -> (StoreAccess, (Server, TempDir)) {
 
 impl Cluster {
     async fn commit(&mut self, commits: &[Commit]) -> Vec<JobAnswer> {
-        self.send(RequestBody::Jobs {
-            commits: commits.to_vec(),
-            asks: Vec::new(),
-            seen: [].into(),
-        });
+        self.send(RequestBody::jobs(commits.to_vec(), Vec::new()));
         self.job_answers().await
     }
 
@@ -172,18 +168,14 @@ async fn a_commit_whose_reply_was_dropped_settles_after_a_takeover_with_one_swap
     cluster.client.set_faults(&faults).await.unwrap();
     let table = cluster.open("fix", "swaps", 0..2).await;
     let commit = cluster.stage(table, "fix.0.0", 1).await;
-    cluster.send(RequestBody::Jobs {
-        commits: vec![commit.clone()],
-        asks: Vec::new(),
-        seen: [].into(),
-    });
+    cluster.send(RequestBody::jobs(vec![commit.clone()], Vec::new()));
     while cluster.client.job(&commit.job).await.unwrap().state == JobState::Open {}
 
     let mut cluster = cluster.restart().await;
     assert_eq!(cluster.client.faults().await.unwrap(), faults);
     cluster.client.set_faults(&Faults::NONE).await.unwrap();
     let asks = vec![id("fix.0.0"), id("fix.1000.0")];
-    cluster.send(RequestBody::Jobs { commits: vec![commit], asks, seen: [].into() });
+    cluster.send(RequestBody::jobs(vec![commit], asks));
     assert_eq!(cluster.job_answers().await, [COMMITTED, COMMITTED, JobAnswer::Open]);
     assert_eq!(cluster.client.table(&id("swaps")).await.unwrap().summary.pin.version.0, 1);
 }

@@ -1,6 +1,6 @@
 //! The slot's side of the pipe to its parent. Any thread may send; lines never interleave.
 
-use std::io::Write;
+use std::io::{BufWriter, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -9,15 +9,45 @@ use rebundle_model::slot_link::FromSlot;
 use rebundle_model::worker_link::{Progress, Report};
 use tokio::sync::mpsc::UnboundedSender;
 
+/// What a pipe takes at once.
+const PIPE_BYTES: usize = 64 << 10;
+
 #[derive(Clone)]
 pub struct Outbox {
-    pipe: Arc<Mutex<dyn Write + Send>>,
+    pipe: Arc<Mutex<Pipe>>,
     pulse: Arc<AtomicU64>,
     diverted: Option<UnboundedSender<Report>>,
 }
 
+struct Pipe {
+    writer: BufWriter<Box<dyn Write + Send>>,
+    corks: usize,
+}
+
+impl Pipe {
+    fn flush_unless_corked(&mut self) {
+        if self.corks == 0 {
+            // A parent that has gone has closed the input too, which ends the slot.
+            let _ = self.writer.flush();
+        }
+    }
+}
+
+/// While it is held, lines gather, and wake the parent once. Do not wait for anything meanwhile.
+pub struct Cork<'a>(&'a Outbox);
+
+impl Drop for Cork<'_> {
+    fn drop(&mut self) {
+        let mut pipe = self.0.pipe.lock();
+        pipe.corks -= 1;
+        pipe.flush_unless_corked();
+    }
+}
+
 impl Outbox {
     pub fn new(pipe: impl Write + Send + 'static) -> Self {
+        let writer = BufWriter::with_capacity(PIPE_BYTES, Box::new(pipe) as _);
+        let pipe = Pipe { writer, corks: 0 };
         Self { pipe: Arc::new(Mutex::new(pipe)), pulse: Arc::default(), diverted: None }
     }
 
@@ -34,8 +64,13 @@ impl Outbox {
         let mut line = serde_json::to_vec(message).expect("messages are plain data");
         line.push(b'\n');
         let mut pipe = self.pipe.lock();
-        // A parent that has gone has closed the input too, which ends the slot.
-        let _ = pipe.write_all(&line).and_then(|()| pipe.flush());
+        let _as_for_a_flush = pipe.writer.write_all(&line);
+        pipe.flush_unless_corked();
+    }
+
+    pub fn cork(&self) -> Cork<'_> {
+        self.pipe.lock().corks += 1;
+        Cork(self)
     }
 
     pub fn report(&self, report: Report) {

@@ -34,6 +34,7 @@ impl Runner {
         let filters = timeout(PATIENCE, self.filters(lease, runs)).await.ok().flatten();
         let filters = filters.unwrap_or_default();
         lease.count_read(filters.bytes());
+        let _cork = lease.cork();
         for (at, run) in runs.iter().filter(|_| filters.bytes() > 0) {
             let places = lease.task.inputs_of(&run.plan);
             let has_rows = |input: usize| {
@@ -49,7 +50,7 @@ impl Runner {
                 || run.function.listed().is_some_and(lacks_all)
             {
                 let cost = started.elapsed() / runs.len() as u32;
-                lease.finish_empty(*at, run.digest_of_no_rows(lease), cost);
+                lease.finish_empty(*at, cost);
             }
         }
         filters
@@ -134,10 +135,10 @@ impl Runner {
             }
             tested.iter().for_each(|at| _ = has_rows[*at].get_or_insert(false));
         }
-        for (_, (at, run)) in runs.iter().enumerate().filter(|it| !may_give(it.0, &has_rows, true))
-        {
+        let _cork = lease.cork();
+        for (_, (at, _)) in runs.iter().enumerate().filter(|it| !may_give(it.0, &has_rows, true)) {
             let cost = started.elapsed() / runs.len() as u32;
-            lease.finish_empty(*at, run.digest_of_no_rows(lease), cost);
+            lease.finish_empty(*at, cost);
         }
         Some(())
     }

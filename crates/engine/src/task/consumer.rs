@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use rebundle_columnar::{conform_keeping_layouts, scan_schema, target_schema};
 use rebundle_digest::Digester;
 use rebundle_model::Problem;
-use rebundle_model::digest::RowDigest;
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{Ending, Failure};
 use tokio_util::task::TaskTracker;
@@ -70,13 +69,9 @@ impl Loaded {
         self.function.query().map_or(self.plan.splitting, |it| it.sql.splitting) == Splitting::Rows
     }
 
-    fn digester(&self, lease: &LeasedTask) -> Option<Digester> {
+    fn digester(&self, lease: &LeasedTask) -> Option<Box<Digester>> {
         let ordered_by = self.orders_rows.then_some(self.plan.block_column.as_str());
-        Some(Digester::new(lease.task.digests.as_ref()?.key, &self.plan.columns, ordered_by))
-    }
-
-    pub fn digest_of_no_rows(&self, lease: &LeasedTask) -> Option<RowDigest> {
-        self.digester(lease).as_mut().map(Digester::take)
+        Some(Digester::new(lease.task.digests.as_ref()?.key, &self.plan.columns, ordered_by).into())
     }
 
     /// Set if it is fed by [`super::batches`], and not in steps.
@@ -101,8 +96,8 @@ pub struct Consumer {
     lease: Arc<LeasedTask>,
     print: Printer,
     pub files: Files,
-    /// Has the rows since the last result.
-    digester: Option<Digester>,
+    /// Has the rows since the last result. Its keys cost more than an empty job, so the first row makes it.
+    digester: Option<Box<Digester>>,
     /// Has their keys.
     keys: Option<KeyProof>,
     memos: Option<Memos>,
@@ -146,7 +141,6 @@ impl Consumer {
         let (spent, charged) = (Duration::ZERO, Duration::ZERO);
         let rows = |at: usize| lease.task.inputs[at].iter().map(|file| file.rows).sum();
         let source_rows = lease.task.inputs_of(&run.plan).into_iter().map(rows).collect();
-        let digester = run.digester(lease);
         let keys = run.checks.as_ref().and_then(|it| KeyProof::new(it, output.share));
         Self {
             memos: Memos::of(lease, &run, &output.store),
@@ -160,7 +154,7 @@ impl Consumer {
             held: None,
             lease: Arc::clone(lease),
             print,
-            digester,
+            digester: None,
             keys,
             reported: async {}.boxed().shared(),
         }
@@ -195,7 +189,7 @@ impl Consumer {
     }
 
     async fn call(&mut self, call: Call, terms: Terms) -> Result<usize, Fault> {
-        self.digester.iter_mut().for_each(Digester::begin_call);
+        self.digester.iter_mut().for_each(|it| it.begin_call());
         let mut output = match self.run.function.query().filter(|_| self.held.is_some()) {
             Some(query) => query.rows(call, self.lease.task.bundle.blocks()),
             None => Arc::clone(&self.run.function).call(call),
@@ -229,6 +223,7 @@ impl Consumer {
     }
 
     pub async fn write(&mut self, mut batch: RecordBatch, since: u64) -> Result<(), Fault> {
+        self.digester = self.digester.take().or_else(|| self.run.digester(&self.lease));
         if let Some(digester) = &mut self.digester {
             batch = digester.add(&batch)?;
         } else if self.run.checks.is_some() {
@@ -250,7 +245,7 @@ impl Consumer {
         if let Some(held) = &mut self.held {
             held.rows = held.rows.sibling();
         }
-        self.digester.as_mut().map(Digester::take);
+        self.digester.as_deref_mut().map(Digester::take);
         self.keys.as_mut().map(KeyProof::take);
         self.memos.iter().for_each(Memos::discard);
     }
@@ -259,8 +254,12 @@ impl Consumer {
     /// the output of `piece`. If one cannot be stored, the attempt ends.
     pub fn report(&mut self, piece: Checkpoint, uploads: &TaskTracker) {
         let (lease, at, earlier) = (Arc::clone(&self.lease), self.at, self.reported());
-        let digest = self.digester.as_mut().map(Digester::take);
+        let digest = self.digester.as_deref_mut().map(Digester::take).or(lease.digest_of_no_rows());
         let keys_differ = self.keys.as_mut().is_some_and(KeyProof::take);
+        if self.files.is_empty() && self.memos.is_none() && self.reported().now_or_never().is_some()
+        {
+            return lease.result(at, piece, [], digest, keys_differ);
+        }
         let memo = OptionFuture::from(
             self.memos.as_ref().map(|it| it.write(piece.span, digest, keys_differ)),
         );

@@ -196,9 +196,14 @@ impl LeasedTask {
         self.finish_early(at, Some(rows), cost, true);
     }
 
-    /// Likewise for one that has no rows. That is their `digest`, if the task asks for any.
-    pub fn finish_empty(&self, at: usize, digest: Option<RowDigest>, cost: Duration) {
-        self.finish_early(at, digest, cost, false);
+    /// Likewise for one that has no rows.
+    pub fn finish_empty(&self, at: usize, cost: Duration) {
+        self.finish_early(at, self.digest_of_no_rows(), cost, false);
+    }
+
+    /// None if the task asks for no digests.
+    pub fn digest_of_no_rows(&self) -> Option<RowDigest> {
+        self.task.digests.as_ref().map(|_| RowDigest::EMPTY)
     }
 
     fn finish_early(&self, at: usize, digest: Option<RowDigest>, cost: Duration, is_spared: bool) {
@@ -277,6 +282,11 @@ impl LeasedTask {
             store_wait_ms: millis(state.store_wait),
         });
         true
+    }
+
+    /// What is reported while it is held leaves together.
+    pub fn cork(&self) -> impl Sized + '_ {
+        self.outbox.cork()
     }
 
     pub fn beat(&self) {

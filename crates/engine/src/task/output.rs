@@ -78,6 +78,10 @@ impl Files {
         Ok(FileWriter::new(store, key, &options)?.with_io(self.output.io.clone()))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.open.is_none() && self.closed.is_empty()
+    }
+
     pub fn held(&self) -> usize {
         self.open.iter().flat_map(FileWriter::held).sum()
     }

@@ -351,9 +351,11 @@ impl<'a> SharedScan<'a> {
             consumer.reported().map(move |()| lease.end(at, ending))
         };
         let mut ends = join_all(self.consumers.iter().map(end)).boxed();
+        let cork = lease.cork();
         if (&mut ends).now_or_never().is_some() {
             return;
         }
+        drop(cork);
         // Behind a slow line, more tasks would only wait where no other machine can take them.
         if !io.uploads_are_slow() {
             lease.leave_slot();
@@ -363,7 +365,11 @@ impl<'a> SharedScan<'a> {
 
     fn report(&mut self) {
         let pieces = self.pieces();
-        for (consumer, piece) in self.consumers.iter_mut().zip(pieces) {
+        // Closing a file takes a while, which the jobs without one need not wait for.
+        let mut cork = Some(self.lease.cork());
+        let turns = self.consumers.iter_mut().zip(pieces);
+        for (consumer, piece) in turns.sorted_by_key(|it| !it.0.files.is_empty()) {
+            cork.take_if(|_| !consumer.files.is_empty());
             match &mut consumer.held {
                 Some(held) => {
                     held.cost += piece.cost;

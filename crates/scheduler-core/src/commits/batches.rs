@@ -7,7 +7,7 @@ use itertools::Itertools;
 use rebundle_model::catalog_link::{
     Commit, FILES_PER_REQUEST, MAX_CALLS_PER_REQUEST, RequestBody, RequestId,
 };
-use rebundle_model::{JobId, Tick};
+use rebundle_model::{JobId, RunId, Tick};
 
 use super::queue::Batch;
 use crate::Scheduler;
@@ -179,13 +179,13 @@ impl Scheduler {
             && queue.commits().all(|id| sends(id).is_some_and(|sends| sends > 1))
     }
 
-    /// None if everything that waited has been settled meanwhile.
-    pub(super) fn next_batch(&mut self, id: RequestId) -> Option<RequestBody> {
+    /// At most `room` jobs. None if everything that waited has been settled meanwhile.
+    pub(super) fn next_batch(&mut self, id: RequestId, room: usize) -> Option<RequestBody> {
         let (mut commits, mut asks, mut files) = (Vec::new(), Vec::new(), 0);
         if !self.asks_can_wait() {
-            self.add_asks(&mut asks, MAX_CALLS_PER_REQUEST / 2);
+            self.add_asks(&mut asks, room / 2);
         }
-        let for_commits = self.catalog.quota.commits.min(MAX_CALLS_PER_REQUEST - asks.len());
+        let for_commits = self.catalog.quota.commits.min(room - asks.len());
         // Under a limit on swaps, runs share it evenly.
         let takes_turns = self.catalog.quota.is_limited(self.now.tick);
         let (has_small_run, mut seen) = (self.catalog.queue.has_small_run(), BTreeSet::new());
@@ -206,7 +206,7 @@ impl Scheduler {
                 }
             });
         }
-        self.add_asks(&mut asks, MAX_CALLS_PER_REQUEST - commits.len());
+        self.add_asks(&mut asks, room - commits.len());
         if commits.is_empty() && asks.is_empty() {
             return None;
         }
@@ -214,7 +214,7 @@ impl Scheduler {
         let batch =
             Batch { sent: self.now.tick, commits: committed, asks: asks.clone(), has_small_run };
         self.catalog.queue.sent(id, batch);
-        Some(RequestBody::Jobs { commits, asks, seen })
+        Some(RequestBody::Jobs { commits, asks, seen, rider: None })
     }
 
     fn add_asks(&mut self, asks: &mut Vec<JobId>, most: usize) {
@@ -229,13 +229,22 @@ impl Scheduler {
     }
 
     /// Whether several full requests are waiting for their turns.
-    pub(super) fn is_catalog_saturated(&self) -> bool {
+    fn is_catalog_saturated(&self) -> bool {
         self.catalog.queue.waiting_commits() >= 2 * MAX_CALLS_PER_REQUEST
+    }
+
+    /// Whether a control request would take the turn of a full one of commits, and so is to be
+    /// filled up with those. The window holds this one back no more than it would its calls.
+    pub(super) fn fills_control_requests(&self) -> bool {
+        let (queue, quota) = (&self.catalog.queue, &self.catalog.quota);
+        let full = self.config.jobs_worth_a_ride.unwrap_or(MAX_CALLS_PER_REQUEST);
+        queue.waiting_commits().min(quota.commits) >= full && !quota.is_limited(self.now.tick)
     }
 
     fn asks_can_wait(&self) -> bool {
         let queue = &self.catalog.queue;
-        let is_awaited = |id| self.runs[id].is_small() && queue.oldest_unresolved_of(id).is_some();
+        let is_awaited =
+            |id: &RunId| self.runs[id].is_small() && queue.oldest_unresolved_of(id).is_some();
         self.is_catalog_saturated()
             && queue.unresolved().1.is_some_and(|it| self.now.tick - it < ASKS_WAIT_WHEN_SATURATED)
             && !self.active.iter().any(is_awaited)
@@ -249,8 +258,11 @@ impl Scheduler {
         let quota = link.quota.commits;
         let most = if quota > FIRST_QUOTA { MAX_CALLS_PER_REQUEST } else { quota };
         let hurry = hurry && link.queue.waiting_commits() < most;
-        let deadline = |batch: &Batch| batch.sent + link.pace.timeout(batch.commits.len(), hurry);
-        let deadlines = link.queue.awaited().iter().map(|(id, batch)| (*id, deadline(batch)));
+        let deadline = |id, batch: &Batch| {
+            let timeout = batch.sent + link.pace.timeout(batch.commits.len(), hurry);
+            link.pace.taken_for_lost(id).filter(|_| hurry).map_or(timeout, |it| it.min(timeout))
+        };
+        let deadlines = link.queue.awaited().iter().map(|(id, batch)| (*id, deadline(*id, batch)));
         for (id, deadline) in deadlines.collect_vec() {
             if deadline > self.now.tick {
                 self.wake_at(deadline);

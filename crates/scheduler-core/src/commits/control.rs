@@ -11,8 +11,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{
-    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, Request, RequestBody, RequestId,
-    RowCount,
+    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, RequestId, RowCount,
 };
 use rebundle_model::{BundleId, Problem, ProblemKind, RunId, TableName, Tick, size};
 
@@ -28,8 +27,6 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(2);
 /// A close is seldom waited for, so while other runs need the catalog, closes gather for this long.
 const CLOSES_WAIT: Duration = Duration::from_secs(2);
-/// While a request for them would take the place of a full one of commits.
-const CLOSES_WAIT_WHEN_SATURATED: Duration = Duration::from_secs(15);
 /// While submits overlap, their calls gather for up to this long after each answer. A request for each
 /// would use up a limited catalog's slack, and the last submit would then wait for three turns.
 const BURST_GATHERS_FOR: Duration = Duration::from_millis(90);
@@ -179,10 +176,7 @@ fn backed_off(first: Duration, times: u32, longest: Duration) -> Duration {
 impl Scheduler {
     /// None if no other run needs the catalog.
     pub(super) fn closes_wait(&self) -> Option<Duration> {
-        let is_awaited = || self.catalog.control.closes.iter().any(|it| self.calls.is_held(it));
-        let is_costly = self.is_catalog_saturated() && !is_awaited();
-        let wait = if is_costly { CLOSES_WAIT_WHEN_SATURATED } else { CLOSES_WAIT };
-        (!self.active.is_empty()).then_some(wait)
+        (!self.active.is_empty()).then_some(CLOSES_WAIT)
     }
 
     /// Until then, the calls that wait will probably be joined by those of other submits.
@@ -202,7 +196,7 @@ impl Scheduler {
     }
 
     /// It has this `id`, unless it repeats the one before.
-    pub(super) fn next_control(&mut self, id: RequestId) -> Request {
+    pub(super) fn next_control(&mut self, id: RequestId) -> (RequestId, Vec<Call>) {
         let control = &self.catalog.control;
         let others = control.closes_others.then(|| {
             let headers = self.runs.values().map(|run| &run.header).chain(self.ended.values());
@@ -265,7 +259,7 @@ impl Scheduler {
         control.sent.retain(|_, (until, _)| *until > count);
         let (until, _) = control.sent.entry(id).or_insert((0, subjects));
         *until = (count + (REMEMBERED_FOR << count.trailing_zeros())).max(*until);
-        Request { id, body: RequestBody::Control(calls) }
+        (id, calls)
     }
 
     pub(super) fn time_out_control(&mut self) {

@@ -13,7 +13,9 @@ mod settle;
 use std::time::Duration;
 
 use rebundle_model::Tick;
-use rebundle_model::catalog_link::{Reply, ReplyBody, Request, RequestBody, RequestId};
+use rebundle_model::catalog_link::{
+    MAX_CALLS_PER_REQUEST, Reply, ReplyBody, Request, RequestBody, RequestId, Rider,
+};
 
 use crate::{Action, Rare, Scheduler};
 pub(crate) use batches::Limit;
@@ -76,11 +78,11 @@ impl Scheduler {
             let jobs_go =
                 jobs == Some(due) && (self.catalog.control_went_last || control != Some(due));
             self.catalog.control_went_last = !jobs_go;
-            let id = RequestId { epoch: self.epoch, serial: self.next_serial() };
+            let id = self.next_request_id();
             let request = if jobs_go {
-                self.next_batch(id).map(|body| Request { id, body })
+                self.next_batch(id, MAX_CALLS_PER_REQUEST).map(|body| Request { id, body })
             } else {
-                Some(self.next_control(id))
+                Some(self.control_request(id))
             };
             if let Some(Request { id, body }) = request {
                 let jobs = match &body {
@@ -93,6 +95,25 @@ impl Scheduler {
                 self.time_out_batches(hurry);
             }
         }
+    }
+
+    fn next_request_id(&mut self) -> RequestId {
+        RequestId { epoch: self.epoch, serial: self.next_serial() }
+    }
+
+    /// The calls ride with commits, if those are waiting for the catalog too.
+    fn control_request(&mut self, id: RequestId) -> Request {
+        let (id, calls) = self.next_control(id);
+        if self.fills_control_requests()
+            && let outer = self.next_request_id()
+            && let Some(RequestBody::Jobs { commits, asks, seen, .. }) =
+                self.next_batch(outer, MAX_CALLS_PER_REQUEST - calls.len())
+        {
+            self.out.count(Rare::CallsRodeWithJobs);
+            let rider = Some(Rider { id, calls });
+            return Request { id: outer, body: RequestBody::Jobs { commits, asks, seen, rider } };
+        }
+        Request { id, body: RequestBody::Control(calls) }
     }
 
     pub(crate) fn on_reply(&mut self, Reply { id, body, lookup_ms, queue_ms }: Reply) {

@@ -67,6 +67,8 @@ pub(crate) struct Pace {
     unanswered: BTreeMap<RequestId, (Tick, Option<usize>)>,
     answered_at: VecDeque<Tick>,
     waits: VecDeque<Duration>,
+    /// The newest request with jobs that has been answered, and when any such was last.
+    passed: Option<(RequestId, Tick)>,
     quickest: Option<Duration>,
     /// By how much the window is wider than the least.
     extra: usize,
@@ -85,7 +87,7 @@ impl Pace {
         self.last_batch.map_or(Tick(0), |sent| sent + self.linger.unwrap_or(LEAST_LINGER))
     }
 
-    pub(super) fn full_batches_at_once(&self) -> usize {
+    pub fn full_batches_at_once(&self) -> usize {
         LEAST_WINDOW + if self.gap.is_some() { 0 } else { self.extra }
     }
 
@@ -116,6 +118,12 @@ impl Pace {
         let least = if hurry { HURRIED_TIMEOUT } else { LEAST_TIMEOUT };
         let timeout = (usual.unwrap_or_default() * 3).max(least) + PER_COMMIT * commits as u32;
         (timeout * 2u32.pow(self.timeouts_in_a_row.min(4))).min(LONGEST_TIMEOUT)
+    }
+
+    /// A request that a later one has passed is probably lost, once the replies have stopped. After a
+    /// time of long queues, its timeout would take seconds to find that out.
+    pub(super) fn taken_for_lost(&self, id: RequestId) -> Option<Tick> {
+        self.passed.filter(|(newest, _)| id < *newest).map(|(_, at)| at + 2 * HURRIED_TIMEOUT)
     }
 
     pub(super) fn timed_out(&mut self) {
@@ -157,6 +165,7 @@ impl Pace {
         let is_late = own_wait > quickest + LATE_BY + PER_COMMIT * commits.unwrap_or(0) as u32;
         if commits.is_some() {
             remember(&mut self.waits, wait);
+            self.passed = Some((self.passed.map_or(id, |(newest, _)| newest.max(id)), now));
         }
         if now - self.last_refused > CALM {
             self.ease_gap(EASE_GAP_WHEN_CALM);

@@ -11,12 +11,14 @@ use itertools::Itertools;
 use rebundle_model::catalog_link::RequestId;
 use rebundle_model::{JobId, RunId, Tick};
 
+use crate::{IndexMap, IndexSet};
+
 #[derive(Default)]
 pub(crate) struct CommitQueue {
     /// With the time since which each has been unresolved, if it is.
-    jobs: BTreeMap<JobId, Option<Tick>>,
+    jobs: IndexMap<JobId, Option<Tick>>,
     by_unresolved_since: BTreeSet<(Tick, JobId)>,
-    recording: BTreeSet<JobId>,
+    recording: IndexSet<JobId>,
     /// A worker is looking their files up. Each has what it would be recorded with, once it is.
     looking: BTreeMap<JobId, Option<Line>>,
     /// A worker has found their files. That counts for their first commit.
@@ -60,7 +62,7 @@ impl CommitQueue {
 
     /// Its manifest is durable.
     pub fn recorded(&mut self, job: JobId, line: Line) {
-        self.recording.remove(&job);
+        self.recording.swap_remove(&job);
         match (self.looking.get_mut(&job), line) {
             (Some(waiting), _) => *waiting = Some(line),
             (None, Line::Lane) => self.lane.push_back(job),
@@ -105,7 +107,7 @@ impl CommitQueue {
     pub(super) fn settle(&mut self, job: &JobId) -> Option<Tick> {
         self.heard_open.remove(job);
         self.rejected.remove(job);
-        let since = self.jobs.remove(job).expect("a job is settled once")?;
+        let since = self.jobs.swap_remove(job).expect("a job is settled once")?;
         self.by_unresolved_since.remove(&(since, job.clone()));
         Some(since)
     }
@@ -202,6 +204,17 @@ impl CommitQueue {
     /// Since when a run's oldest unresolved job has been.
     pub fn oldest_unresolved_of(&self, run: &RunId) -> Option<Tick> {
         self.by_unresolved_since.iter().find(|(_, job)| job.run == *run).map(|(since, _)| *since)
+    }
+
+    /// How many jobs wait for their manifests to be durable, for a look, for their turn, and for a reply.
+    pub fn by_stage(&self) -> [(&'static str, usize); 4] {
+        let sent = self.awaited.values().map(|it| it.commits.len() + it.asks.len()).sum();
+        [
+            ("recording", self.recording.len()),
+            ("looking", self.looking.values().flatten().count()),
+            ("waiting", self.waiting_commits() + self.waiting_asks()),
+            ("sent", sent),
+        ]
     }
 
     pub fn is_recording(&self) -> bool {

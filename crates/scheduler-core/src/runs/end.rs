@@ -129,7 +129,7 @@ impl Scheduler {
     }
 
     pub(crate) fn show_end(&mut self, id: &RunId) {
-        let mut run = self.runs.remove(id).expect("a run ends once");
+        let mut run = self.runs.shift_remove(id).expect("a run ends once");
         self.active.remove(id);
         self.catalog.control.forget_release(id);
         self.queue_changed = true;
@@ -260,7 +260,7 @@ impl Scheduler {
             }
             self.out.write(stored::put_job(id, *bundle, job));
         }
-        self.runs.insert(id.clone(), Run::new(header, spec, jobs, self.now.tick));
+        self.runs.insert_sorted(id.clone(), Run::new(header, spec, jobs, self.now.tick));
         self.queue_changed = true;
         self.end_if_finished(id);
         self.out.when_durable(Then::Answer(call, id.clone()));

@@ -133,7 +133,7 @@ impl Scheduler {
         let mut run = Run::new(header, spec, Jobs::default(), self.now.tick);
         run.submitter = Some(call);
         run.held_back.no_rival_has_ended = true;
-        self.runs.insert(id, run);
+        self.runs.insert_sorted(id, run);
         Ok(())
     }
 
@@ -475,7 +475,7 @@ impl Scheduler {
     }
 
     pub(crate) fn refuse(&mut self, id: &RunId, problem: Problem) {
-        if let Some(run) = self.runs.remove(id) {
+        if let Some(run) = self.runs.shift_remove(id) {
             self.arrivals.forget(&run.header.target);
             run.submitter.into_iter().for_each(|call| self.out.answer(call, Err(problem.clone())));
         }

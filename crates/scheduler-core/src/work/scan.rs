@@ -44,11 +44,19 @@ impl Needs {
 /// Only bundles that cost less than this come fast enough to load the catalog.
 const LIGHT: u64 = 1 << 20;
 
-/// Light bundles of like cost go in block order, so that the commits of one request share the
-/// catalog's summaries and the blocks of its state.
-fn rounded(cost: u64) -> u64 {
-    let dropped = cost.checked_ilog2().unwrap_or(0).saturating_sub(3);
-    if cost < LIGHT { cost >> dropped << dropped } else { cost }
+/// With this many bundles, a scan ends on its lightest whatever the order of the others.
+const MANY_BUNDLES: u64 = 8192;
+
+/// Bundles of like cost go in block order, so that the commits of one request share both roles' pages.
+/// In a scan of `bundles` that are many, all within a power of two are alike.
+pub(super) fn rounded(cost: u64, bundles: u64) -> u64 {
+    let kept_bits = match bundles {
+        MANY_BUNDLES.. => 0,
+        _ if cost < LIGHT => 3,
+        _ => return cost,
+    };
+    let dropped = cost.checked_ilog2().unwrap_or(0).saturating_sub(kept_bits);
+    cost >> dropped << dropped
 }
 
 fn seats_in(seats: Seats) -> impl Iterator<Item = usize> {
@@ -70,7 +78,7 @@ impl Scan {
         if before.is_none() && need == Need::Nothing {
             return;
         }
-        let before = before.unwrap_or_else(|| Needs { cost: rounded(cost()), shared: 0, alone: 0 });
+        let before = before.unwrap_or_else(|| Needs { cost: cost(), shared: 0, alone: 0 });
         let with = |seats: Seats, on: bool| seats & !(1 << seat) | Seats::from(on) << seat;
         let after = Needs {
             shared: with(before.shared, need == Need::Shared),
@@ -84,7 +92,7 @@ impl Scan {
     }
 
     pub fn raise_cost(&mut self, bundle: BundleId, cost: u64) {
-        let cost = rounded(cost);
+        let cost = rounded(cost, 0);
         if let Some(before) = self.bundles.get(&bundle).copied().filter(|needs| needs.cost < cost) {
             self.refile(bundle, before, Needs { cost, ..before });
         }

@@ -12,7 +12,7 @@ use rebundle_model::{BundleId, BundleSet, JobId, RunId, Tick};
 
 use super::heat::Heat;
 use super::outlook::Blame;
-use super::scan::{MAX_SEATS, Need, Scan};
+use super::scan::{MAX_SEATS, Need, Scan, rounded};
 use super::sources::Inputs;
 use crate::job::Job;
 use crate::run::Run;
@@ -177,8 +177,10 @@ impl Scans {
                 }
                 Some(_) => Need::Nothing,
             };
-        let cost =
-            || inputs.weight(bundle).saturating_mul(heat.factor(inputs.main_table(), bundle));
+        let cost = || {
+            let factor = heat.factor(inputs.main_table(), bundle);
+            rounded(inputs.weight(bundle).saturating_mul(factor), run.counts.total)
+        };
         self.group(seat).scan.set(seat.index, bundle, need, cost);
     }
 }

@@ -15,8 +15,8 @@ mod runs;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
+use axum::http::{HeaderMap, Method};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{any, get};
@@ -196,13 +196,22 @@ async fn only_users(
 }
 
 /// Refusals wait too: "no such run" from a deposed scheduler is a stale read like any other.
+///
+/// What a read or a submit reports held at some moment after its request came, if the term did and all
+/// writes so far are durable. So its term is confirmed meanwhile. Any other answer may set what this
+/// scheduler lacks beside what the catalog has heard from a successor.
 async fn only_while_active(
     app: Shared,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
+    let on_arrival =
+        matches!(*request.method(), Method::GET | Method::PUT).then(|| app.state.confirm());
     let response = next.run(request).await;
-    app.state.confirm().await?;
+    match on_arrival.filter(|_| response.status().is_success()) {
+        Some(confirmed) => tokio::try_join!(confirmed, app.state.flushed()).map(drop)?,
+        None => app.state.confirm().await?,
+    }
     Ok(response)
 }
 

@@ -1,7 +1,7 @@
 //! What the scheduler asks of a worker. Every split and revocation gets its answer.
 
 use rebundle_model::slot_link::ToSlot;
-use rebundle_model::worker_link::{Ending, Report, Task, ToWorker};
+use rebundle_model::worker_link::{Ending, Report, SpanResult, Task, ToWorker};
 use rebundle_model::{AttemptId, TaskId};
 
 use super::{Action, Held, WorkerState};
@@ -19,9 +19,12 @@ impl WorkerState {
             ToWorker::Split(task) => self.split(task),
             ToWorker::Revoke(attempt) => self.revoke(attempt),
             ToWorker::OnlyDigest(attempt) => self.stop_uploading(attempt),
-            ToWorker::Ack { attempt, start } => self
-                .unacknowledged
-                .retain(|result| result.span.start != start || result.attempt != attempt),
+            ToWorker::Ack { attempt, start } => {
+                // They are mostly acknowledged in order.
+                let is_it = |it: &SpanResult| it.span.start == start && it.attempt == attempt;
+                let place = self.unacknowledged.iter().position(is_it);
+                place.and_then(|place| self.unacknowledged.remove(place));
+            }
             ToWorker::Inspect(task, job) => self.inspect(task, job),
             ToWorker::StopInspecting(task) => self.stop_inspecting(task),
             ToWorker::LookUp(_) => unreachable!("it needs no state, and is answered beside that"),

@@ -119,7 +119,7 @@ pub struct WorkerState {
     inspecting: BTreeSet<TaskId>,
     /// How often a task has been handed to a slot.
     handed: u64,
-    unacknowledged: Vec<SpanResult>,
+    unacknowledged: VecDeque<SpanResult>,
     last_tick: Option<Tick>,
     /// A busy worker's heartbeats also carry the progress that the scheduler splits by.
     busy_heartbeat: Duration,
@@ -142,7 +142,7 @@ impl WorkerState {
             suspects: BTreeSet::new(),
             inspecting: BTreeSet::new(),
             handed: 0,
-            unacknowledged: Vec::new(),
+            unacknowledged: VecDeque::new(),
             last_tick: None,
             busy_heartbeat: BUSY_HEARTBEAT,
             since_heartbeat: Duration::ZERO,
@@ -207,7 +207,7 @@ impl WorkerState {
             })
         });
         let Identity { worker, host, pid, slots } = self.identity.clone();
-        let (holding, results) = (holding.collect(), self.unacknowledged.clone());
+        let (holding, results) = (holding.collect(), self.unacknowledged.clone().into());
         self.tell(ToScheduler::Hello(Hello { worker, host, pid, slots, holding, results }));
         if self.is_draining() {
             self.tell(ToScheduler::Draining);

@@ -167,7 +167,7 @@ impl WorkerState {
                 let held = self.held.get_mut(task);
                 if let Some(unreported) = held.and_then(|held| held.unreported.get_mut(job)) {
                     *unreported = result.span.end.max(*unreported);
-                    self.unacknowledged.push(result.clone());
+                    self.unacknowledged.push_back(result.clone());
                     self.report(Report::Result(result));
                 }
             }

@@ -178,11 +178,12 @@ impl Server {
 
     fn step(&mut self, env: &mut Env, event: Event) -> Verdict {
         if let Event::Request(_, request) = &event {
-            if let RequestBody::Control(calls) = &request.body {
-                self.calls.insert(request.id, calls.clone());
+            let control = request.clone().take_rider().unwrap_or_else(|| request.clone());
+            if let RequestBody::Control(calls) = control.body {
+                self.calls.insert(control.id, calls);
             }
             if env.holds_term(self.pid) {
-                self.heard_in_term.insert(request.id);
+                self.heard_in_term.extend([request.id, control.id]);
             } else {
                 env.hit(Seen::DeposedCatalogAsked);
             }

@@ -76,10 +76,13 @@ impl Oracle {
 
     /// `durable` is the scheduler's stored state.
     pub fn requested(&mut self, request: &Request, durable: &Records) -> Verdict {
+        let calls = request.body.calls();
+        ensure!(calls <= MAX_CALLS_PER_REQUEST, Promise::Rule4, "{calls} calls at once");
+        if let Some(rider) = request.clone().take_rider() {
+            self.requested(&rider, durable)?;
+        }
         match &request.body {
-            RequestBody::Jobs { commits, asks, .. } => {
-                let calls = commits.len() + asks.len();
-                ensure!(calls <= MAX_CALLS_PER_REQUEST, Promise::Rule4, "{calls} jobs at once");
+            RequestBody::Jobs { commits, .. } => {
                 commits.iter().try_for_each(|commit| self.committing(commit, durable))
             }
             RequestBody::Control(calls) => calls.iter().try_for_each(|call| match call {

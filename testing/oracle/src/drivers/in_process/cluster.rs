@@ -65,6 +65,7 @@ impl Cluster {
             (Now::default(), Records::new(), Some(DigestKey(Digest(1))));
         let config = catalog::Config {
             catches_panics: false,
+            spares_any_commit: false,
             records_per_turn: None,
             retention: RETENTION,
             fresh_key,
