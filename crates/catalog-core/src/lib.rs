@@ -32,7 +32,7 @@ pub use commands::{
 pub use guards::staged::{Lookup, Sighting};
 pub use guards::{chains, checks, columns, erasure, redo};
 pub use lineage::{coverage, ends, inputs};
-pub use machine::{Catalog, rehearse};
+pub use machine::{Catalog, lookups_ahead, rehearse};
 pub use messages::{Action, CheckId, Event, Peer};
 pub use state::doubts::{Doubts, Renewal};
 pub use state::long_reads::{LongRead, LongReadResult, RECORDS_PER_TURN};

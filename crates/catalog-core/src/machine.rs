@@ -34,11 +34,12 @@ use crate::state::load;
 use crate::state::long_reads::{LongReads, RECORDS_PER_TURN};
 use crate::state::records::Table;
 use crate::state::sabotage::Sabotage;
+use crate::state::store::Changing;
 use crate::state::thresholds::lowered;
 use crate::state::txn::{Batch, Txn};
 use crate::{
-    Action, Answer, CheckId, Command, Edit, Event, Note, Peer, Rare, Records, Result, Sabotaged,
-    Sighting,
+    Action, Answer, CheckId, Command, Edit, Event, Lookup, Note, Peer, Rare, Records, Result,
+    Sabotaged, Sighting,
 };
 
 /// With this many requests delayed, being checked or not yet durable, more are refused.
@@ -643,6 +644,14 @@ pub fn rehearse(records: &dyn Records, now: UnixMillis, call: &Call) -> Result<(
     let in_flight = VecDeque::new();
     let mut txn = Txn::new(now, records, &in_flight);
     LongReads::default().attempt(&mut txn, |txn| runs::call(txn, call, Config::default())).map(drop)
+}
+
+/// What these commits would wait for, if they were sent now. It is only advice, and needs no snapshot.
+pub fn lookups_ahead(records: &dyn Records, commits: &[Commit]) -> Result<Vec<Lookup>> {
+    let (records, in_flight) = (Changing(records), VecDeque::new());
+    let mut txn = Txn::new(UnixMillis::default(), &records, &in_flight);
+    let due = worth_checking(&mut txn, Sabotaged::default(), commits)?;
+    Ok(due.iter().flat_map(|(index, it)| it.lookups(&commits[*index].job)).collect())
 }
 
 /// A rollback's commits list no files, so the scheduler cannot bound them. The rest stay open.

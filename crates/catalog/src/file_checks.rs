@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture, Shared, lazy};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use itertools::Itertools;
 use moka::future::Cache;
 use object_store::{GetOptions, ObjectStore};
@@ -61,19 +61,41 @@ impl FileChecks {
     /// One sighting for each file, in order.
     pub async fn for_commits(self: Arc<Self>, lookups: Vec<Lookup>) -> Vec<Sighting> {
         let deadline = Instant::now() + ROUND;
-        let mut compared = self.comparer.looks(&lookups).await.into_iter();
-        let (mut looks, mut readings) = (Vec::new(), self.readings(&lookups));
-        for lookup in &lookups {
+        let found = until_lull(&lookups, self.looks(&lookups).await, deadline).await;
+        self.forget_used(&lookups, &found).await;
+        let otherwise =
+            if Instant::now() < deadline { Sighting::Pending } else { Sighting::StoreError };
+        found.into_iter().map(|it| it.unwrap_or(otherwise.clone())).collect()
+    }
+
+    /// Begins what the jobs' commits will find done. Yields each job once all its looks have ended.
+    pub async fn ahead<'a>(
+        self: &'a Arc<Self>,
+        lookups: &'a [Lookup],
+    ) -> impl Stream<Item = JobId> + 'a {
+        let by_job =
+            lookups.iter().zip(self.looks(lookups).await).into_group_map_by(|it| &it.0.job);
+        FuturesUnordered::from_iter(by_job.into_iter().map(async |(job, looks)| {
+            for (lookup, look) in looks {
+                // Its commit is to meet the store's trouble for itself, if that lasts.
+                if !is_final(&look.await) {
+                    self.forget(lookup).await;
+                }
+            }
+            job.clone()
+        }))
+    }
+
+    async fn looks(self: &Arc<Self>, lookups: &[Lookup]) -> Vec<Look> {
+        let mut compared = self.comparer.looks(lookups).await.into_iter();
+        let (mut looks, mut readings) = (Vec::new(), self.readings(lookups));
+        for lookup in lookups {
             looks.push(match lookup.sides {
                 Some(_) => compared.next().expect("each comparison has a look"),
                 None => self.look(lookup, readings.remove(&subject(lookup))).await,
             });
         }
-        let found = until_lull(&lookups, looks, deadline).await;
-        self.forget_used(&lookups, &found).await;
-        let otherwise =
-            if Instant::now() < deadline { Sighting::Pending } else { Sighting::StoreError };
-        found.into_iter().map(|it| it.unwrap_or(otherwise.clone())).collect()
+        looks
     }
 
     async fn look(self: &Arc<Self>, lookup: &Lookup, reading: Option<Reading<Condition>>) -> Look {
@@ -87,26 +109,21 @@ impl FileChecks {
 
     /// And what has failed, so that it is tried anew.
     async fn forget_used(&self, lookups: &[Lookup], found: &[Option<Sighting>]) {
-        let is_final = |it: &Sighting| {
-            matches!(
-                it,
-                Sighting::Found { .. }
-                    | Sighting::Damaged(_)
-                    | Sighting::Compared(Difference::Found { .. })
-            )
-        };
         let unknown = lookups.iter().zip(found).filter(|it| !it.1.as_ref().is_some_and(is_final));
         let unknown = unknown.filter(|(lookup, found)| lookup.sides.is_none() || found.is_none());
         let undecided: HashSet<_> = unknown.map(|(lookup, _)| &lookup.job).collect();
         for (lookup, found) in lookups.iter().zip(found) {
             let Some(found) = found else { continue };
-            match &lookup.sides {
-                Some(sides) if !is_final(found) => self.comparer.forget(sides).await,
-                None if !is_final(found) || !undecided.contains(&lookup.job) => {
-                    self.begun.invalidate(&subject(lookup)).await;
-                }
-                Some(_) | None => {}
+            if !is_final(found) || lookup.sides.is_none() && !undecided.contains(&lookup.job) {
+                self.forget(lookup).await;
             }
+        }
+    }
+
+    async fn forget(&self, lookup: &Lookup) {
+        match &lookup.sides {
+            Some(sides) => self.comparer.forget(sides).await,
+            None => self.begun.invalidate(&subject(lookup)).await,
         }
     }
 
@@ -212,6 +229,15 @@ async fn until_lull(
     found
 }
 
+fn is_final(sighting: &Sighting) -> bool {
+    matches!(
+        sighting,
+        Sighting::Found { .. }
+            | Sighting::Damaged(_)
+            | Sighting::Compared(Difference::Found { .. })
+    )
+}
+
 fn subject(lookup: &Lookup) -> (JobId, String) {
     (lookup.job.clone(), lookup.file.key.clone())
 }
@@ -268,6 +294,18 @@ mod tests {
         assert_eq!(began.elapsed(), LULL);
         release.send(found[0].clone()).unwrap();
         assert_eq!(checks.for_commits(lookups.split_off(2)).await, found[..1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_commit_does_not_wait_for_what_was_found_ahead_but_looks_again_for_what_was_not() {
+        let (checks, mut lookups) = staged(2, 1).await;
+        (lookups[1].job, lookups[1].file.key) = ("r.1000.0".parse().unwrap(), "late".into());
+        assert_eq!(checks.ahead(&lookups).await.count().await, 2);
+        checks.store.put(&"late".into(), "a".into()).await.unwrap();
+        let began = Instant::now();
+        let found = checks.clone().for_commits(lookups[..1].to_vec()).await;
+        assert!(matches!(found[..], [Sighting::Found { .. }]) && began.elapsed().is_zero());
+        assert_ne!(checks.for_commits(lookups.split_off(1)).await, [Sighting::NotFound]);
     }
 
     #[tokio::test(start_paused = true)]

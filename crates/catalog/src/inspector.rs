@@ -10,6 +10,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use rebundle_catalog_core::inspections::{Inspections, Requests};
 use rebundle_catalog_core::{Peer, Result};
 use rebundle_model::Problem;
+use rebundle_model::catalog_link::Commit;
 use rebundle_model::connection::KeyPair;
 use rebundle_model::inspection::Question;
 use rebundle_model::inspection_link::{
@@ -160,6 +161,7 @@ impl Inspector {
         self,
         peer: Peer,
         Link { tx, mut rx }: Link<InspectRequest, InspectReply>,
+        prepare: impl Fn(Vec<Commit>),
     ) {
         self.0.lock().links.insert(peer, tx);
         while let Some(reply) = rx.recv().await {
@@ -170,6 +172,7 @@ impl Inspector {
                     desk.send(requests);
                     desk.has_workers.send_replace(desk.inspections.has_workers());
                 }
+                InspectReply::Prepare(commits) => prepare(commits),
                 InspectReply::Facts(id, facts) => {
                     if let Some(waiter) = desk.close(id) {
                         let _ = waiter.send(facts);

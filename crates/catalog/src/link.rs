@@ -1,5 +1,6 @@
 //! The scheduler's link: requests go to the core, and replies come back as they are released.
 
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
 
@@ -9,11 +10,15 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use rebundle_model::catalog_link::{Call, MAX_CALLS_PER_REQUEST, Reply, Request, RequestBody};
-use rebundle_node::link::{self, Link};
+use rebundle_catalog_core::lookups_ahead;
+use rebundle_model::catalog_link::{
+    Call, Commit, MAX_CALLS_PER_REQUEST, Reply, Request, RequestBody,
+};
+use rebundle_model::inspection_link::InspectRequest;
+use rebundle_node::link::{self, Link, Sender};
 use rebundle_node::{ApiError, Caller};
 use tokio::sync::mpsc;
-use tokio::task::JoinError;
+use tokio::task::{JoinError, spawn_blocking};
 
 use crate::{Shared, chains, erasure, listings, reservations, stored};
 
@@ -70,7 +75,27 @@ async fn accept_for_inspections(
     upgrade: link::Upgrade,
 ) -> Result<Response, ApiError> {
     caller.require_scheduler()?;
-    Ok(upgrade.accept(move |link| shared.inspector.converse(shared.inbox.new_peer(), link)))
+    Ok(upgrade.accept(move |link: Link<InspectRequest, _>| {
+        let (inspector, peer, tx) =
+            (shared.inspector.clone(), shared.inbox.new_peer(), link.tx.clone());
+        let prepare =
+            move |commits| drop(tokio::spawn(prepare(shared.clone(), commits, tx.clone())));
+        inspector.converse(peer, link, prepare)
+    }))
+}
+
+/// If their records cannot be read now, the commits will meet that themselves.
+async fn prepare(shared: Shared, commits: Vec<Commit>, scheduler: Sender<InspectRequest>) {
+    let mut jobs = BTreeSet::from_iter(commits.iter().map(|it| it.job.clone()));
+    let records = shared.recent.clone();
+    let lookups = spawn_blocking(move || lookups_ahead(&*records, &commits)).await;
+    let lookups = lookups.ok().and_then(Result::ok).unwrap_or_default();
+    lookups.iter().for_each(|it| _ = jobs.remove(&it.job));
+    let ended = stream::iter(jobs).chain(shared.file_checks.ahead(&lookups).await);
+    let mut ended = pin!(ended.ready_chunks(MAX_CALLS_PER_REQUEST));
+    while let Some(jobs) = ended.next().await {
+        scheduler.send(InspectRequest::Prepared(jobs));
+    }
 }
 
 async fn converse(shared: Shared, Link { tx, rx }: Link<Reply, Request>) {
@@ -115,7 +140,7 @@ async fn read_ahead(shared: &Shared, request: Request) -> Result<Request, JoinEr
         }
         request
     };
-    tokio::task::spawn_blocking(read).await
+    spawn_blocking(read).await
 }
 
 /// Each of these calls reads many records one after another, and the core would take them in turn.

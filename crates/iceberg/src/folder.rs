@@ -127,8 +127,8 @@ impl Folder {
     }
 
     pub async fn newest(&self) -> Result<Newest> {
-        let (listed, _) = self.list().await?;
-        let hinted = self.hint().await.map(Option::unwrap_or_default).ok();
+        let (listed, hinted) = tokio::join!(self.list(), self.hint());
+        let ((listed, _), hinted) = (listed?, hinted.map(Option::unwrap_or_default).ok());
         let generation = listed.max(hinted.unwrap_or_default());
         let is_published = hinted == Some(generation);
         let stored = match self.document(generation).await {

@@ -13,8 +13,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::catalog_link::Commit;
 use crate::connection::KeyPair;
-use crate::{Problem, RunId, UserName};
+use crate::{JobId, Problem, RunId, UserName};
 
 /// One question, whatever the number of attempts. No other has it, even of another catalog.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -79,6 +80,8 @@ pub enum InspectRequest {
     Ask(InspectJob),
     /// Nobody waits for it any more. There is no answer.
     Withdraw(InspectionId),
+    /// Whatever the commits of these jobs would wait for has ended, well or not.
+    Prepared(Vec<JobId>),
 }
 
 /// What the scheduler says.
@@ -87,6 +90,9 @@ pub enum InspectReply {
     /// Its first message on a link. It says so again whenever this changes.
     HasWorkers(bool),
     Facts(InspectionId, Result<Encoded, Problem>),
+    /// These commits will keep or restore files, which the catalog may have read now. It changes
+    /// nothing. Each is answered in some [`InspectRequest::Prepared`], unless the link closes.
+    Prepare(Vec<Commit>),
 }
 
 /// How one attempt ended.

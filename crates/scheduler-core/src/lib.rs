@@ -203,6 +203,7 @@ impl Scheduler {
             self.sweep_workers();
             self.sweep_inspections();
             self.sweep_looks();
+            self.sweep_kept_files();
             self.expire_ended_runs();
             self.expire_describes();
             self.expire_panics();

@@ -3,7 +3,9 @@ use std::time::Duration;
 use rebundle_catalog_core::faults::{Fate, FaultPlayer};
 use rebundle_catalog_core::{Config, Edit};
 use rebundle_model::api::nodes::Faults;
-use rebundle_model::catalog_link::{Call, JobAnswer, ReplyBody, RequestBody};
+use rebundle_model::catalog_link::{
+    Call, JobAnswer, MAX_CALLS_PER_REQUEST, ReplyBody, RequestBody, Rider,
+};
 use rebundle_model::{ProblemKind, Tick};
 
 use crate::harness::{Harness, committed, id};
@@ -114,4 +116,27 @@ fn senseless_faults_are_refused_and_so_are_all_outside_testing() {
     production.state = playing(Faults { drop_reply: 1.0, ..NONE }).state;
     production.restart();
     assert_eq!(production.ask("fix.0.0"), JobAnswer::Open);
+}
+
+#[test]
+fn calls_that_ride_with_jobs_share_their_turn_their_fate_and_their_limit() {
+    let send = |catalog: &mut Harness, asks: usize| {
+        let call = Call::Digests { run: id("fix"), from: rebundle_model::BundleId(0) };
+        let rider = Some(Rider { id: catalog.fresh().0, calls: vec![call] });
+        let (commits, asks) = (Vec::new(), vec![id("fix.0.0"); asks]);
+        catalog.send(RequestBody::Jobs { commits, asks, seen: [].into(), rider });
+        let told = catalog.replies.drain(..).map(|reply| match reply {
+            ReplyBody::Control(answers) if answers[0].is_ok() => "calls",
+            ReplyBody::Jobs(answers) if answers[0].1 == JobAnswer::Open => "jobs",
+            ReplyBody::Control(_) | ReplyBody::Jobs(_) => "rejected",
+            ReplyBody::Overloaded => "refused",
+        });
+        Vec::from_iter(told).join(" ")
+    };
+    let mut catalog = playing(Faults { requests_per_minute: Some(60), ..NONE });
+    catalog.wait(Duration::from_secs(60));
+    assert_eq!(send(&mut catalog, MAX_CALLS_PER_REQUEST), "rejected rejected");
+    let told = [(); 5].map(|()| send(&mut catalog, MAX_CALLS_PER_REQUEST - 1));
+    assert_eq!(told, ["calls jobs", "calls jobs", "", "", "refused refused"]);
+    assert_eq!(send(&mut playing(Faults { drop_request: 1.0, ..NONE }), 1), "");
 }

@@ -30,6 +30,7 @@ pub(super) struct Looks {
 impl Scheduler {
     /// For a job that has just been sealed.
     pub(crate) fn look_ahead(&mut self, job: &JobId) {
+        self.prepare_kept_files(job);
         let sound = self.runs[&job.run].sound_files;
         if job.generation == 0
             && self.config.workers_look_after.is_some_and(|files| sound >= files)

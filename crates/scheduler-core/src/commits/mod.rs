@@ -5,6 +5,7 @@
 
 mod batches;
 mod control;
+mod kept_files;
 mod looks;
 mod pace;
 mod queue;
@@ -21,6 +22,7 @@ use crate::{Action, Rare, Scheduler};
 pub(crate) use batches::Limit;
 use batches::Quota;
 use control::Control;
+use kept_files::KeptFiles;
 use looks::Looks;
 use pace::Pace;
 use queue::CommitQueue;
@@ -31,6 +33,7 @@ pub(crate) struct CatalogLink {
     pub queue: CommitQueue,
     pub quota: Quota,
     looks: Looks,
+    kept_files: KeptFiles,
     pub control: Control,
     /// Under a tight pace the two kinds of request take turns, so that neither starves.
     control_went_last: bool,
@@ -44,6 +47,7 @@ impl CatalogLink {
             queue: CommitQueue::default(),
             quota: Quota::new(now),
             looks: Looks::default(),
+            kept_files: KeptFiles::default(),
             control: Control::default(),
             control_went_last: false,
         }
@@ -54,6 +58,7 @@ impl Scheduler {
     pub(crate) fn talk_to_catalog(&mut self) {
         self.seal_restores();
         self.ask_for_looks();
+        self.ask_to_prepare();
         let queue = &self.catalog.queue;
         let may_hurry = queue.backlog() > 0 && !self.catalog.quota.is_limited(self.now.tick);
         let mut ending = self.runs.values().filter(|run| run.awaits_only_outcomes()).peekable();

@@ -19,7 +19,7 @@ pub(crate) struct CommitQueue {
     jobs: IndexMap<JobId, Option<Tick>>,
     by_unresolved_since: BTreeSet<(Tick, JobId)>,
     recording: IndexSet<JobId>,
-    /// A worker is looking their files up. Each has what it would be recorded with, once it is.
+    /// Their files are being looked up or read. Each has what it would be recorded with, once it is.
     looking: BTreeMap<JobId, Option<Line>>,
     /// A worker has found their files. That counts for their first commit.
     seen: BTreeSet<JobId>,

@@ -53,6 +53,10 @@ impl Inspections {
         self.waiting.values().map(|jobs| jobs.len() as u64).sum()
     }
 
+    pub fn is_linked(&self) -> bool {
+        self.had_workers.is_some()
+    }
+
     fn enqueue(&mut self, id: InspectionId) {
         let Job { asked, turn, .. } = &self.jobs[&id];
         self.waiting.entry(asked.asker.clone()).or_default().insert((*turn, id));
@@ -86,6 +90,7 @@ impl Scheduler {
                 self.inspections.jobs.insert(id, Job { asked, turn, failed_on: Vec::new() });
                 self.inspections.enqueue(id);
             }
+            InspectRequest::Prepared(jobs) => self.on_prepared(jobs),
             InspectRequest::Withdraw(id) => {
                 self.inspections.dequeue(id);
                 self.inspections.jobs.remove(&id);
@@ -111,6 +116,7 @@ impl Scheduler {
 
     pub(crate) fn on_inspection_link_closed(&mut self) {
         self.inspections.had_workers = None;
+        self.give_up_on_kept_files();
         for id in Vec::from_iter(self.inspections.jobs.keys().copied()) {
             if !self.runs.values().any(|run| run.awaits_inspection(&id)) {
                 self.inspections.dequeue(id);

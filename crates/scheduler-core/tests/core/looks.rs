@@ -1,10 +1,11 @@
-//! Workers look staged files up ahead of their commits.
+//! Staged files are looked up ahead of their commits, and kept ones are read.
 
 use std::cell::Cell;
 use std::rc::Rc;
 
 use rebundle_model::JobId;
-use rebundle_scheduler_core::{Config, Rare};
+use rebundle_model::catalog_link::RequestBody;
+use rebundle_scheduler_core::{Config, Event, Rare};
 
 use crate::harness::{Ask, World};
 
@@ -40,5 +41,36 @@ fn the_catalog_judges_a_file_that_a_worker_misses_or_says_nothing_of() {
         world.submit(Ask::new("fix"));
         world.finish("fix");
         assert_eq!((world.count(path), world.count(Rare::NextGeneration)), (1, 1));
+    }
+}
+
+#[test]
+fn a_commit_that_keeps_files_waits_until_they_are_read_or_that_is_given_up() {
+    for (prepare_ms, closes, is_sent_by) in
+        [(10_000, false, 15_000), (u64::MAX / 2, true, 9000), (u64::MAX / 2, false, 35_000)]
+    {
+        let (mut world, _) = world();
+        (world.functions.row_digest, world.prepare_ms) = (Some(1), prepare_ms);
+        world.step(Event::InspectionLinkOpened);
+        world.submit(Ask::new("first").table("t"));
+        world.finish("first");
+        let sent = Rc::new(Cell::new(0));
+        let counter = Rc::clone(&sent);
+        world.lose_request = Box::new(move |request| {
+            if let RequestBody::Jobs { commits, .. } = &request.body {
+                counter.update(|it| it + commits.len());
+            }
+            false
+        });
+        world.submit(Ask::new("same").table("t"));
+        world.pass(8000);
+        assert_eq!((sent.get(), world.status("same").counts.committing > 100), (0, true));
+        if closes {
+            world.step(Event::InspectionLinkClosed);
+        }
+        world.pass(is_sent_by - 8000);
+        assert!(sent.get() > 100);
+        world.finish("same");
+        assert_eq!((sent.get(), world.status("same").unchanged), (600, 600));
     }
 }

@@ -234,3 +234,18 @@ fn status_tells_a_limit_on_swaps_from_a_store_that_fails_the_catalogs_lookups() 
         world.finish("held");
     }
 }
+
+#[test]
+fn other_users_calls_take_no_turn_from_the_commits_of_a_saturated_catalog() {
+    let limit = Faults { requests_per_minute: Some(350), ..Faults::NONE };
+    let mut world = many_commits(limit, 7000, 8000);
+    world.pass(4000);
+    let (began, before) = (world.now, committed(&world));
+    for turn in 0..8 {
+        let run = format!("small-{turn}");
+        world.submit(Ask::new(&run).by("bo").only(0..20));
+        world.finish(&run);
+    }
+    let per_second = (committed(&world) - before) * 1000 / (world.now - began);
+    assert!(per_second > 2700 && world.count(Rare::CallsRodeWithJobs) >= 8, "{per_second}");
+}

@@ -1,10 +1,11 @@
 //! Light jobs are stored by pages.
 
+use itertools::Itertools;
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::BundleState;
 use rebundle_scheduler_core::Config;
 
-use crate::harness::{Ask, World};
+use crate::harness::{Ask, World, scenes};
 
 const BUNDLES: u64 = 3000;
 
@@ -54,4 +55,34 @@ fn no_takeover_cancel_or_lost_reply_takes_back_or_repeats_what_a_page_holds() {
     let status = world.status("fix");
     assert_eq!((status.counts.committed, status.rows), (BUNDLES, BUNDLES / 50 * 100));
     assert_eq!(world.records("run/fix/job/"), []);
+}
+
+#[test]
+fn a_page_is_written_once_for_all_the_steps_during_one_write() {
+    let written = |pages_worth_gathering| {
+        let config = Config { max_active: 40, pages_worth_gathering, ..Config::default() };
+        let mut world = World::new(config, 2, 4, vec![100; 200]);
+        world.functions.gives_rows = Box::new(|_| false);
+        world.write_ms = 75;
+        let runs = Vec::from_iter((0..40).map(|it| format!("run-{it}")));
+        runs.iter().for_each(|run| _ = world.submit(Ask::new(run)));
+        runs.iter().for_each(|run| _ = world.finish(run));
+        world.records_written
+    };
+    let (gathered, each_step) = (written(None), written(Some(usize::MAX)));
+    assert!(gathered * 2 < each_step, "{gathered} and {each_step}");
+}
+
+#[test]
+fn heavy_bundles_of_a_large_run_go_by_their_cost_and_yet_page_by_page() {
+    let rows = scenes::uneven(9000, 20_000, 1);
+    let mut world = World::new(Config::default(), 1, 4, rows.clone());
+    world.submit(Ask::new("fix"));
+    world.until(|world| world.leases.len() >= 3000);
+    let order = Vec::from_iter(world.leases.iter().map(|(_, task)| task.bundle.0));
+    let turned = order.iter().tuple_windows().filter(|(a, b)| *a / 256 != *b / 256).count();
+    assert!(turned < order.len() / 8, "{turned}");
+    let lightest = order[100..].iter().map(|it| rows[*it as usize]).min().unwrap();
+    let waiting = (0..).zip(&rows).filter(|(it, _)| !order.contains(it));
+    assert!(waiting.map(|(_, rows)| *rows).max().unwrap() < 2 * lightest + 256);
 }

@@ -2,10 +2,11 @@
 
 use rebundle_catalog_core::Peer;
 use rebundle_catalog_core::inspections::{Inspections, Requests};
-use rebundle_model::Problem;
 use rebundle_model::inspection_link::{
-    Asker, Encoded, InspectJob, InspectReply, Inspected, InspectionId,
+    Asker, Encoded, InspectJob, InspectReply, InspectRequest, Inspected, InspectionId,
 };
+use rebundle_model::{JobId, Problem};
+use uuid::Uuid;
 
 use super::catalog;
 use crate::env::network::{Link, Message};
@@ -16,6 +17,7 @@ use crate::oracle::{Promise, Verdict, ensure};
 pub enum Step {
     Ask,
     GiveUp(InspectionId),
+    Prepared(Link, JobId),
 }
 
 /// What became of a scenario's inspections.
@@ -28,6 +30,7 @@ pub enum InspectionEvent {
     Failed,
     Withdrawn,
     LateAnswerIgnored,
+    CommitPrepared,
 }
 
 /// Each asker remembers whether its question kills every process that works on it.
@@ -43,6 +46,10 @@ impl Inspector {
         match step {
             Step::Ask if env.is_stormy() => self.ask(env, pid),
             Step::Ask => {}
+            Step::Prepared(link, job) => {
+                env.inspections.push((InspectionId(Uuid::nil()), InspectionEvent::CommitPrepared));
+                env.send(pid, link, Message::Inspect(InspectRequest::Prepared(vec![job])));
+            }
             Step::GiveUp(id) => {
                 if let Some((_, requests)) = self.0.close(id) {
                     env.inspections.push((id, InspectionEvent::Withdrawn));
@@ -74,6 +81,18 @@ impl Inspector {
     pub fn hear(&mut self, env: &mut Env, pid: Pid, link: Link, reply: InspectReply) -> Verdict {
         let (id, facts) = match reply {
             InspectReply::Facts(id, facts) => (id, facts),
+            // Some take longer than the scheduler waits. The files are looked at when the commit comes.
+            InspectReply::Prepare(commits) => {
+                for commit in commits {
+                    let wait = env.dice.spread(1..=40_000);
+                    env.post(
+                        wait,
+                        pid,
+                        catalog::Input::Inspector(Step::Prepared(link, commit.job)),
+                    );
+                }
+                return Ok(());
+            }
             InspectReply::HasWorkers(has) => {
                 send(env, pid, self.0.hear_of_workers(Peer(link.0), has));
                 return Ok(());

@@ -1,6 +1,8 @@
 //! Unless new rows are free, a bundle keeps every old one.
 
 use itertools::iproduct;
+use rebundle_model::catalog_link::JobAnswer::Recorded;
+use rebundle_model::catalog_link::RequestBody;
 use rebundle_model::job::MISSING_FOR;
 
 use super::*;
@@ -181,4 +183,20 @@ fn rows_that_cannot_be_read_are_made_again_only_freely() {
     let answer = format!("{:?}", catalog.commit(&commit));
     assert!(answer.contains("Conflicted") && answer.contains("rebundle verify joined"), "{answer}");
     catalog.frees(COPY, &["logs", "rare"], "joined");
+}
+
+#[test]
+fn files_that_a_worker_has_seen_are_still_compared() {
+    let mut catalog = decoded(logs());
+    catalog.load("again", logs().with(1200..1208, 0));
+    let commits = catalog.begin(COPY, &["again"], "t").to_vec();
+    catalog.send(RequestBody::Jobs { commits, asks: vec![], seen: [0, 1].into(), rider: None });
+    let answers = catalog.job_answers();
+    assert!(
+        matches!(
+            answers[..],
+            [Recorded(Outcome::Committed { .. }), Recorded(Outcome::Conflicted { .. })]
+        ),
+        "{answers:?}"
+    );
 }

@@ -14,6 +14,7 @@ use rebundle_catalog_core::{self as catalog, Catalog, Peer, Sighting};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::catalog_link::{Commit, Request, RequestBody};
 use rebundle_model::digest::DigestKey;
+use rebundle_model::inspection_link::{InspectReply, InspectRequest};
 use rebundle_model::job::Manifest;
 use rebundle_model::layout::Digest;
 use rebundle_model::state::{Change, Record, Ticket};
@@ -74,6 +75,10 @@ pub struct World {
     /// How long the catalog takes to look up some files, given the time and their number.
     pub lookup_ms: Box<dyn FnMut(u64, u64) -> u64>,
     pub long_read_ms: u64,
+    /// How long it takes to have the files read that commits will keep.
+    pub prepare_ms: u64,
+    /// The records that the scheduler has written, each as often as it has.
+    pub records_written: usize,
     pub is_missing: Box<dyn Fn(&str) -> bool>,
     pub lookups_fail: bool,
     pub listing_is_gone: bool,
@@ -120,6 +125,8 @@ impl World {
             largest_message: 0,
             lookup_ms: Box::new(|_, files| 2 + files / 8),
             long_read_ms: 100,
+            prepare_ms: 100,
+            records_written: 0,
             is_missing: Box::new(|_| false),
             lookups_fail: false,
             listing_is_gone: false,
@@ -332,6 +339,7 @@ impl World {
     fn act(&mut self, action: Action) {
         match action {
             Action::Write { ticket, changes } => {
+                self.records_written += changes.len();
                 self.last_write = self.last_write.max(self.now + self.write_ms);
                 self.after(self.last_write - self.now, Due::Write(self.epoch, ticket, changes));
             }
@@ -377,7 +385,13 @@ impl World {
             }
             Action::Answer { call, answer } => assert!(self.answers.insert(call, answer).is_none()),
             Action::Ended(_) => {}
-            Action::Inspected(_) => unreachable!("none is asked"),
+            Action::Inspected(InspectReply::HasWorkers(_)) => {}
+            Action::Inspected(InspectReply::Prepare(commits)) => {
+                let jobs = commits.into_iter().map(|it| it.job).collect();
+                let prepared = Event::Inspect(InspectRequest::Prepared(jobs));
+                self.after(self.prepare_ms, Due::Scheduler(self.epoch, prepared));
+            }
+            Action::Inspected(InspectReply::Facts(..)) => unreachable!("none is asked"),
             Action::Alarm(alarm) => self.alarms.push(alarm),
         }
     }
