@@ -18,7 +18,7 @@ use uuid::Uuid;
 
 use crate::checks::in_memory;
 use crate::faulty::{Fault, Faulty};
-use crate::state::{LONG, World, put};
+use crate::state::{LONG, World, anchor, put};
 
 #[tokio::test(start_paused = true)]
 async fn every_acknowledged_write_outlasts_the_objects_that_were_half_kept() {
@@ -202,6 +202,22 @@ async fn a_deposed_writer_acknowledges_nothing_even_if_the_store_lets_it_past_th
     assert!(timeout(Duration::from_secs(5), &mut commit).await.is_err());
     store.set(Fault::None);
     assert!(commit.await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_the_store_lets_past_the_fence_leaves_no_mark_to_halt_the_successor() {
+    let (world, data) = (World::new().await, Arc::new(InMemory::new()));
+    let (store, mut old) = world.active("a").await;
+    anchor(&mut old, data.clone()).await.unwrap();
+    store.set(Fault::HANG);
+    let (before, commit) = (world.paths("/wal/").await, old.commit(vec![put("k", 1)]));
+    let (_, mut new) = world.active("b").await;
+    for fence in world.paths("/wal/").await.iter().filter(|path| !before.contains(path)) {
+        world.0.delete(fence).await.unwrap();
+    }
+    store.set(Fault::HangExcept("/wal/"));
+    assert!(timeout(Duration::from_secs(5), commit).await.is_err());
+    anchor(&mut new, data).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

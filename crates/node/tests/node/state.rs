@@ -11,12 +11,13 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::state::{Change, Ticket};
-use rebundle_node::state::Home;
-use rebundle_node::{Halt, State};
+use rebundle_node::state::{Anchor, Home};
+use rebundle_node::{Ended, Halt, Settings, State};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 
+use crate::checks::in_memory;
 use crate::faulty::{Fault, Faulty};
 
 pub const LONG: Duration = Duration::from_mins(10);
@@ -50,6 +51,13 @@ impl World {
         let all: Vec<_> = self.0.list(None).map_ok(|it| it.location).try_collect().await.unwrap();
         all.into_iter().filter(|path| path.as_ref().contains(part)).collect()
     }
+}
+
+/// Has the state mark its changes in this data bucket.
+pub async fn anchor(state: &mut State, store: Arc<dyn ObjectStore>) -> Result<(), Ended> {
+    let (notes, settings) =
+        (Default::default(), &Settings::new(Uuid::nil(), in_memory(Fault::None).1));
+    Anchor { store, notes, settings, role: Role::Catalog }.claim(state).await
 }
 
 pub fn put(key: &str, value: u32) -> Change {
@@ -313,5 +321,30 @@ async fn a_standby_whose_clock_is_minutes_behind_writes_at_once() {
             sleep(LONG).await;
         }
         state.confirm().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_takes_two_round_trips_and_a_confirmation_one() {
+    let (world, trip) = (World::new().await, Duration::from_millis(20));
+    let delays = ThrottleConfig {
+        wait_get_per_call: trip,
+        wait_put_per_call: trip,
+        ..ThrottleConfig::default()
+    };
+    let distant = Arc::new(ThrottledStore::new(world.0.clone(), delays));
+    let home = Home::new(distant.clone(), Uuid::nil(), Role::Catalog);
+    let mut state = home.take_over("a").await.unwrap();
+    anchor(&mut state, distant).await.unwrap();
+    for value in 0..50 {
+        let began = Instant::now();
+        state.commit(vec![put("k", value)]).await.unwrap();
+        assert_eq!(began.elapsed(), 2 * trip);
+        state.confirm().await.unwrap();
+        assert_eq!(began.elapsed(), 3 * trip);
+        state.submit(Ticket(value.into()), vec![put("k", value)]);
+        tokio::task::yield_now().await;
+        state.flushed().await.unwrap();
+        assert_eq!((began.elapsed(), *state.durable().borrow()), (5 * trip, Ticket(value.into())));
     }
 }
