@@ -265,6 +265,7 @@ def busy(options: Options) -> None:
             reach(committed(cluster, runs) + everything // 10)
             victim, began = cluster.active(role), time.monotonic()
             cluster.kill(victim)
+            cluster.active(role)
             reach(until(lambda: committed(cluster, runs)) + 4000)
             report(f"busy.{role}_takeover", time.monotonic() - began, "s until 4,000 more commits")
             cluster.start(victim)

@@ -22,14 +22,14 @@ swaps they still alternate, to share it evenly.
 | **A message that the worker's own process answers** | Chosen. It runs beside the seal's durable write, so it adds no time |
 
 A worker can only vouch. The catalog looks up and judges whatever a worker misses, and any commit that is sent again, so the rules for a misbehaving store have not moved. It
-also looks up each run's first 256 files, since only that shows that it sees the store as the workers do. Those requests still wait for the store, and so do those that keep or
-restore files, which the scheduler does not know.
+also looks up each run's first 256 files, since only that shows that it sees the store as the workers do. Those requests still wait for the store. Files that are kept or restored are
+[read ahead](settling.md) too.
 
 ## Small runs
 
 Their commits go first, and beyond the window.
 
-On an idle cluster with the store 25 ms away, a small rerun takes 1.4 s. A change costs three requests in a row, and a confirmation two:
+On an idle cluster with the store 25 ms away, a small rerun took 1.4 s, and has [since](settling.md) gained a quarter. A change cost three requests in a row, and a confirmation two:
 
 | Part | Seconds | Changes | Confirmations |
 |---|--:|---|---|

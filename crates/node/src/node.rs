@@ -209,6 +209,7 @@ impl Node {
         self.now_or_with_room(greet).await?;
         self.0.fitness.note_start();
         let mut state = self.0.home.take_over(self.url()).await?;
+        tokio::spawn(state.warm());
         anchor.claim(&mut state).await.map_err(Ended::into_error)?;
         self.0.witness.answer_for(self.0.role, state.clone()).await.map_err(Ended::into_error)?;
         let settings = self.settings();

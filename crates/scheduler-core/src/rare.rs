@@ -58,6 +58,7 @@ pub enum Rare {
     UploadStopped,
 
     ChangesGathered,
+    FirstFilesAwaited,
     SeenByWorker,
     MissedByWorker,
     LookGivenUp,

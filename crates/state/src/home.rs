@@ -207,7 +207,6 @@ impl Home {
             unacknowledged,
         });
         tokio::spawn(guard.clone().patrol(admin));
-        tokio::spawn(cache::warm(db.clone(), self.role, term.clone()));
         tokio::spawn(cache::evict_replaced_tables(db.clone(), term.clone()));
         let epoch = Epoch(db.manifest().writer_epoch());
         Ok(State {

@@ -127,6 +127,11 @@ impl State {
         self.commit(Vec::new())
     }
 
+    /// Fills a new term's cache. Reads need not wait for that.
+    pub fn warm(&self) -> impl Future<Output = ()> + use<> {
+        cache::warm(self.db.clone(), self.reader.guard.role, self.term.clone())
+    }
+
     /// A handle whose reads wait their turns apart from those of all others.
     #[must_use]
     pub fn with_own_turns(&self) -> Self {

@@ -184,6 +184,15 @@ async fn damage_that_only_compaction_meets_halts_the_node() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_warmed_term_reads_recent_records_without_the_store() {
+    let (world, _) = with_an_old_table().await;
+    let (store, state) = world.active("b").await;
+    state.warm().await;
+    store.set(Fault::HideTables);
+    assert_eq!(timeout(LONG, state.get("old/3000")).await.unwrap().unwrap().unwrap(), b"3000");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_passing_error_only_delays_a_read() {
     let seconds = Duration::from_secs(5);
     for (fault, lasts) in

@@ -3,6 +3,7 @@
 //!
 //! A worker can only vouch for a file. Whatever it does not find, or not in time, the catalog looks up
 //! and judges. So it does a run's first files, which show that it sees the store as the workers do.
+//! Its next files wait for that verdict, or thousands would queue for the catalog's lookups.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::worker_link::{Staged, ToWorker};
-use rebundle_model::{JobId, Tick};
+use rebundle_model::{JobId, RunId, Tick};
 
 use crate::{Action, LinkId, Rare, Scheduler};
 
@@ -18,6 +19,10 @@ use crate::{Action, LinkId, Rare, Scheduler};
 const AT_ONCE: usize = 64;
 /// The catalog would wait for a slow part of the store no less, and has fewer places to wait in.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// Some of a run's first files may be slow, or lose to a newer run. It gets this part more of them.
+const SPARE_PART: u64 = 4;
+/// If they have shown nothing by then, the catalog looks up all until they have.
+const PATIENCE_WITH_FIRST: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Looks {
@@ -25,25 +30,61 @@ pub(super) struct Looks {
     asked: BTreeMap<JobId, (LinkId, Tick)>,
     /// Workers take turns.
     last_link: Option<LinkId>,
+    first_files: BTreeMap<RunId, FirstFiles>,
+}
+
+#[derive(Default)]
+struct FirstFiles {
+    count: u64,
+    /// The jobs after them, and since when they wait.
+    waiting: Vec<Staged>,
+    since: Option<Tick>,
+    is_given_up: bool,
 }
 
 impl Scheduler {
     /// For a job that has just been sealed.
     pub(crate) fn look_ahead(&mut self, job: &JobId) {
         self.prepare_kept_files(job);
-        let sound = self.runs[&job.run].sound_files;
-        if job.generation == 0
-            && self.config.workers_look_after.is_some_and(|files| sound >= files)
-            && let Some((_, sealed)) = self.sealed_mut(job)
-            && !sealed.manifest.files().is_empty()
-        {
-            let files = sealed.manifest.files().to_vec();
-            self.catalog.looks.due.push(Staged { job: job.clone(), files });
-            self.catalog.queue.await_look(job.clone());
+        let Some(enough) = self.config.workers_look_after else { return };
+        let files = self.sealed_mut(job).map(|(_, sealed)| sealed.manifest.files().to_vec());
+        let Some(files) = files.filter(|it| job.generation == 0 && !it.is_empty()) else { return };
+        let (looks, staged) = (&mut self.catalog.looks, Staged { job: job.clone(), files });
+        if self.runs[&job.run].sound_files >= enough {
+            looks.due.push(staged);
+        } else {
+            let first = looks.first_files.entry(job.run.clone()).or_default();
+            if first.is_given_up || first.count < enough + enough / SPARE_PART {
+                return first.count += staged.files.len() as u64;
+            }
+            first.waiting.push(staged);
+            first.since.get_or_insert(self.now.tick);
+            self.out.count(Rare::FirstFilesAwaited);
         }
+        self.catalog.queue.await_look(job.clone());
+    }
+
+    fn judge_first_files(&mut self) {
+        let (Looks { first_files, due, .. }, now) = (&mut self.catalog.looks, self.now.tick);
+        first_files.retain(|id, first| {
+            let run = self.runs.get(id).filter(|it| it.is_working());
+            if run.is_some_and(|it| Some(it.sound_files) >= self.config.workers_look_after) {
+                due.append(&mut first.waiting);
+                return false;
+            }
+            if let Some(since) = first.since
+                && (now - since >= PATIENCE_WITH_FIRST
+                    || run.is_none_or(|it| it.sealed <= first.waiting.len() as u64))
+            {
+                first.waiting.drain(..).for_each(|it| self.catalog.queue.looked(it.job, false));
+                (first.since, first.is_given_up) = (None, true);
+            }
+            run.is_some()
+        });
     }
 
     pub(super) fn ask_for_looks(&mut self) {
+        self.judge_first_files();
         for jobs in &mem::take(&mut self.catalog.looks.due).into_iter().chunks(AT_ONCE) {
             let looks = &mut self.catalog.looks;
             let Some(link) = self.fleet.next_responsive(looks.last_link) else {

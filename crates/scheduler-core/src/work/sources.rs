@@ -48,6 +48,8 @@ struct Source {
     listing: Arc<Listing>,
     /// Indexes into the listing's files.
     wide: Vec<usize>,
+    /// The most blocks that any other file spans.
+    reach: u64,
     /// For each bundle that it covers, from its first file on.
     mean_bytes: u64,
 }
@@ -134,18 +136,19 @@ impl Sources {
     }
 }
 
-fn is_wide(file: &SourceFile) -> bool {
-    file.blocks.end.saturating_sub(file.blocks.start) > WIDE_BLOCKS
+fn width(file: &SourceFile) -> u64 {
+    file.blocks.end.saturating_sub(file.blocks.start)
 }
 
 impl Source {
     fn new(listing: Arc<Listing>) -> Arc<Self> {
-        let wide = listing.files.iter().positions(is_wide).collect();
+        let wide = listing.files.iter().positions(|it| width(it) > WIDE_BLOCKS).collect();
+        let reach = listing.files.iter().map(width).filter(|it| *it <= WIDE_BLOCKS).max();
         let bytes = listing.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
         let start = listing.files.first().map_or(0, |it| it.blocks.start);
         let listed = BundleSet::covering([BlockRange { start, end: u64::MAX }]);
         let mean_bytes = bytes / listing.covered.intersection(&listed).len().max(1);
-        Arc::new(Self { listing, wide, mean_bytes })
+        Arc::new(Self { listing, wide, reach: reach.unwrap_or(0), mean_bytes })
     }
 
     fn mended(&self, mended: &Mended) -> Arc<Self> {
@@ -161,7 +164,7 @@ impl Source {
 
     fn files_in(&self, blocks: BlockRange) -> impl Iterator<Item = &SourceFile> {
         let files = &self.listing.files;
-        let earliest = blocks.start.saturating_sub(WIDE_BLOCKS);
+        let earliest = blocks.start.saturating_sub(self.reach);
         let first = files.partition_point(|file| file.blocks.start < earliest);
         let earlier_and_wide = self.wide.iter().take_while(move |index| **index < first);
         let near = files[first..].iter().take_while(move |file| file.blocks.start < blocks.end);

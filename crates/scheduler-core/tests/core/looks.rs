@@ -31,6 +31,24 @@ fn each_file_is_looked_up_once_and_only_a_runs_first_by_the_catalog() {
 }
 
 #[test]
+fn files_do_not_queue_for_the_catalogs_slow_lookups_unless_its_verdict_is_overdue() {
+    for (first_ms, expected) in [(1500, 50..=62), (60_000, 63..=u64::MAX)] {
+        let (mut world, by_catalog) = world();
+        let counter = Rc::clone(&by_catalog);
+        world.lookup_ms =
+            Box::new(
+                move |_, files| {
+                    if counter.replace(counter.get() + files) < 62 { first_ms } else { 5 }
+                },
+            );
+        world.submit(Ask::new("fix"));
+        world.finish("fix");
+        assert!(expected.contains(&by_catalog.get()), "{}", by_catalog.get());
+        assert!(world.count(Rare::FirstFilesAwaited) > 0);
+    }
+}
+
+#[test]
 fn the_catalog_judges_a_file_that_a_worker_misses_or_says_nothing_of() {
     let misses: fn(&JobId) -> _ = |job| Some(job.bundle.0 != 400);
     let is_silent: fn(&JobId) -> _ = |job| (job.bundle.0 != 400).then_some(true);

@@ -63,7 +63,7 @@ fn a_page_is_written_once_for_all_the_steps_during_one_write() {
         let config = Config { max_active: 40, pages_worth_gathering, ..Config::default() };
         let mut world = World::new(config, 2, 4, vec![100; 200]);
         world.functions.gives_rows = Box::new(|_| false);
-        world.write_ms = 75;
+        world.write_ms = 1000;
         let runs = Vec::from_iter((0..40).map(|it| format!("run-{it}")));
         runs.iter().for_each(|run| _ = world.submit(Ask::new(run)));
         runs.iter().for_each(|run| _ = world.finish(run));

@@ -1,0 +1,62 @@
+# Settling at the roofline
+
+After [pages](state-in-pages.md) and [the window](commit-window.md), a profile of release builds showed no single cause left. The loops were busy with repeated work, and all else was
+round trips to the store.
+
+## Rooflines
+
+| Work | Bound | Why |
+|---|--:|---|
+| A dozen reruns, with 350 requests a minute | 2,917 a second | 500 jobs a request. Asking again after 2% of lost replies leaves 2,859, and every other request takes 500 more |
+| A hundred mostly empty reruns | 21,000 a second before, 36,000 now | The scheduler's one loop, at 48 µs a job and now 28. The catalog's went from 39 to 23 |
+| An idle small run, with the store 25 ms away | 1.0 s | 37 round trips in a row, from 50. Eleven write Iceberg's metadata, which a command waits for, and four read tokens |
+| A takeover | 3.5 s | Three polls of the lease, and about 100 round trips to open the state |
+
+## The changes
+
+| Change | What it saves |
+|---|---|
+| Opens, closes and other calls ride in a full request of commits, within its 500 | Each took a whole turn of a choked catalog. Jobs a request went from 382 to 432, over a run of 25 s |
+| A change's mark goes beside its look for a successor, and a confirmation's look beside its write | One round trip of three, and one of two. A read-only request makes no mark |
+| The scheduler confirms its term while it answers, and not afterwards | A round trip for each status and wait |
+| While a write is in flight, the scheduler gathers changes to 32 pages or more | Encoding pages was a quarter of its loop |
+| A long scan goes by classes of cost, and within each in block order | Neighbours share pages in both states, and blocks of the catalog's cache |
+| Runs and queued jobs are in hash maps | Comparing IDs was 11% of the loop |
+| A commit with nothing to check is ruled on once, and not twice | Half of the catalog's rulings. If it turns out to need a look, the request begins again |
+| Kept and restored files are read before the commit is sent | No request waits for them. The catalog still judges each at the swap, from what it has been told |
+| Once a run has 320 files for the catalog to look up, its next wait for that verdict | With slow lookups, all that was sealed meanwhile queued at the catalog: 8,000 files, or 11 s |
+| A bundle's files are sought only as far back as the widest file reaches | 13% of the scheduler's loop |
+| A request that a later one has passed is asked about 0.4 s after replies stop | A lost reply at a run's end cost up to 2.5 s |
+| Blocks of 16 KiB, a cache that is filled after a takeover, and reads of its own for the catalog's loop | That loop stood for 2 s behind the reads that are made ahead of it |
+| A slot digests lazily and reports empty results together. A worker finds an acknowledged result at once | Together, half of the workers' CPU time for an empty job |
+
+They were built and timed together, so the right column is from profiles and counts.
+
+**Why a mark may go early.** A mark of a write that a successor lacks would halt that successor. So it goes beside the look only for 1.5 s after a renewal of the lease was *sent*, when no
+standby can have claimed it. The answer waits for both, as ever. With a clock that runs wrong, *and* a store that lets a write past a fence, the successor halts, and nothing is lost.
+
+## Measured
+
+`bench/settling.py`, with `--bundles 6000 --bundles-per-file 20 busy` and `--bundles 5000 reruns`. Release builds on 8 cores of a loaded machine, with 32 slots, once each. All rows were right.
+
+| | Before | After |
+|---|--:|--:|
+| A hundred mostly empty first runs, bundles a second | 22,770 | 40,040 |
+| Their reruns, with the store 25 ms away and replies lost | 15,470 | 24,420 |
+| State for each of those jobs, with garbage, bytes | 203 | 132 |
+| A small run meanwhile: median and worst, s | 6.1, 10.0 | 4.6, 5.3 |
+| From a kill to 4,000 more commits: catalog and scheduler, s | 11.2, 8.2 | 7.4, 6.5 |
+| The dozen, without the limit on requests | 3,726 | 4,439 |
+| The dozen, choked | 2,187 | 2,386 |
+| An idle small run, s | 1.34 to 1.52 | 1.02 to 1.09 |
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Several writes of the state in flight | It would save half a write's time, under load only. The log's mending and the marks count on one |
+| Leases and messages in ranges | A task is one bundle of up to 128 runs, so its lease is already shared. Decoding all messages is 3% of the scheduler's time. Ranges of bundles would also need each slot to hold a queue that others can take back |
+| Sharding | Neither loop is the limit at 25,000 a second |
+| [Packing](packing.md) | See there |
+
+**A wrong guess.** A stall at the start of unchoked reruns looked like cold reads of the state. It was each run's first files, which the catalog looks up itself, in a window that was still wide from the last runs.
