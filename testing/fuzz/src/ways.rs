@@ -5,17 +5,18 @@ use std::fs;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use object_store::ObjectStoreExt;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use rebundle_client::Client;
-use rebundle_columnar::to_text;
+use rebundle_columnar::{FileFilter, to_text};
 use rebundle_model::api::tables::TableFiles;
 use rebundle_model::connection::Connection;
 use rebundle_model::job::DataFile;
 use rebundle_model::plan::{Dialect, Function, Language, Splitting};
-use rebundle_model::stages::{BUCKETS, Cut, Stage, StageTask};
+use rebundle_model::stages::{BUCKETS, Cut, Stage, StageTask, Wanted};
 use rebundle_model::worker_link::Ending;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, Problem, ProblemKind, Span};
 use serde::Serialize;
@@ -31,6 +32,9 @@ const BUSY: BundleId = BundleId(1);
 /// Its rows are in its first few blocks and its last.
 const BUSY_BLOCKS: u64 = 6;
 
+/// A scan with more runs has its writers share their memory.
+const WIDE_SCAN: usize = 20;
+
 /// Rows as text, or the cause of a failure.
 type Answer = Result<Vec<Vec<Option<String>>>, String>;
 
@@ -43,6 +47,8 @@ pub struct Outcome {
     /// Those that a run covers.
     bundles: Vec<BundleId>,
     answers: BTreeMap<&'static str, Answer>,
+    /// The paths for large data that it took.
+    in_play: BTreeSet<&'static str>,
 }
 
 pub struct Driver {
@@ -55,7 +61,7 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// Copies the files of the cluster's tables to memory.
+    /// Copies the files of the cluster's tables to memory, and their filters once they have them.
     pub fn start(cluster: &Path, dialect: Dialect) -> Result<Self> {
         let mut connection: Connection =
             serde_json::from_slice(&fs::read(cluster.join("cluster.json"))?)?;
@@ -73,7 +79,16 @@ impl Driver {
                 let table = client.table_files(&table.pin.name).await?;
                 for file in table.content.source_files(&client.connection().store.bucket) {
                     let bytes = store.get(&file.key.as_str().into()).await?.bytes().await?;
-                    objects.lock().insert(file.key, bytes);
+                    objects.lock().insert(file.key.clone(), bytes);
+                    let key = FileFilter::key(table.pin.id, &file);
+                    while FileFilter::suits(&file) && !table.pin.is_lookup() {
+                        if let Ok(filter) = store.get(&key.as_str().into()).await {
+                            let bytes = filter.bytes().await?;
+                            objects.lock().insert(key, bytes);
+                            break;
+                        }
+                        tokio::time::sleep(Duration::from_millis(100)).await;
+                    }
                 }
                 tables.push(table);
             }
@@ -124,6 +139,7 @@ impl Driver {
                 if attempt.ending != Some(Ending::Unshared) {
                     let shared = with_busy(alone, self.rows(attempt)?);
                     outcomes[*at].answers.insert(way, shared);
+                    outcomes[*at].in_play.extend((crew.len() > WIDE_SCAN).then_some("a wide scan"));
                 }
             }
         }
@@ -155,7 +171,12 @@ impl Driver {
         let bundles: BTreeSet<_> = files.flat_map(|file| file.blocks.bundles()).collect();
         let mut alone = BTreeMap::new();
         for &bundle in &bundles {
+            let reads = memory_store::parquet_reads();
             alone.insert(bundle, self.span(run, bundle, run.whole(bundle))?);
+            let has_filters = run.files.iter().flatten().any(FileFilter::suits);
+            if has_filters && memory_store::parquet_reads() == reads {
+                outcome.in_play.insert("a bundle that filters spared");
+            }
         }
         outcome.per_bundle = run.per_bundle;
         outcome.bundles.extend(bundles);
@@ -178,14 +199,29 @@ impl Driver {
         Ok(alone)
     }
 
-    /// Every stage has several tasks, which are divided at a place that follows from the query.
+    /// Half of the windows that can be are computed a bundle at a time, as by a refresh.
     fn in_stages(&mut self, run: &Run) -> Result<Answer> {
+        let choice = xxh3_64(run.plan.function.text.as_bytes());
+        if !run.plan.stages.iter().any(|it| it.summarises) || choice.is_multiple_of(2) {
+            return self.in_stages_for(run, None);
+        }
+        let BlockRange { start, end } = BUSY.blocks();
+        let each = [(0, start), (start, end), (end, end + BUNDLE_BLOCKS)].map(|(start, end)| {
+            let blocks = BlockRange { start, end };
+            self.in_stages_for(run, Some(Wanted { blocks, has_files: true }))
+        });
+        Ok(concat(each.into_iter().collect::<Result<Vec<_>>>()?))
+    }
+
+    /// Every stage has several tasks, which are divided at a place that follows from the query.
+    fn in_stages_for(&mut self, run: &Run, wanted: Option<Wanted>) -> Result<Answer> {
         let (stages, mut made) = (&run.plan.stages, Vec::<Vec<DataFile>>::new());
         let mut answers = Vec::new();
         for (stage, Stage { cut, inputs, .. }) in stages.iter().enumerate() {
             let choice = xxh3_64(format!("{stage}{}", run.plan.function.text).as_bytes());
             let (is_last, BlockRange { start, end }) = (stage + 1 == stages.len(), BUSY.blocks());
             let bounds = match cut {
+                _ if is_last && let Some(it) = wanted => vec![it.blocks.start, it.blocks.end],
                 Cut::Keys => vec![0, 1 + choice % (BUCKETS / 2 - 1), BUCKETS / 2, BUCKETS],
                 Cut::Blocks if is_last || !choice.is_multiple_of(3) => {
                     vec![0, start, end, end + BUNDLE_BLOCKS]
@@ -197,7 +233,8 @@ impl Driver {
             for pair in bounds.windows(2) {
                 let (places, partials) =
                     (BlockRange { start: pair[0], end: pair[1] }, partials.clone());
-                let attempt = self.slot.run_stage(run, StageTask { stage, places, partials })?;
+                let attempt =
+                    self.slot.run_stage(run, StageTask { stage, places, partials, wanted })?;
                 match is_last || attempt.ending != Some(Ending::Finished) {
                     true => answers.push(self.rows(attempt)?),
                     false => files.extend(attempt.results.into_iter().flat_map(|it| it.files)),

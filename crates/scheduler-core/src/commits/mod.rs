@@ -57,6 +57,7 @@ impl CatalogLink {
 impl Scheduler {
     pub(crate) fn talk_to_catalog(&mut self) {
         self.seal_restores();
+        self.spare_bundles();
         self.ask_for_looks();
         self.ask_to_prepare();
         let queue = &self.catalog.queue;
