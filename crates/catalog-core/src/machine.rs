@@ -415,9 +415,8 @@ impl Catalog {
                 }
                 Command::Place(it) => applies::place(txn, &it).map(Answer::Moved),
                 Command::PlaceStage(it) => stages::place(txn, &it).map(Answer::Moved),
-                Command::Switch { switch, versions, data_bucket } => {
-                    stages::switch(txn, (&switch, &versions), (config.retention, &data_bucket))
-                        .map(|()| Answer::Done)
+                Command::Switch(it) => {
+                    stages::switch(txn, &it, config.retention).map(|()| Answer::Done)
                 }
                 Command::Edit(Edit::DropStage(name), seen) => {
                     stages::drop(txn, &name, seen).map(Answer::Stage)

@@ -10,6 +10,7 @@ pub mod collect;
 pub mod commit;
 pub mod config;
 mod decimals;
+mod decisions;
 pub mod declare;
 pub mod diff;
 pub mod evolution;

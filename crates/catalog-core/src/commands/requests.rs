@@ -8,7 +8,7 @@ use rebundle_model::api::undo::Restored;
 use rebundle_model::declarations::{Declarations, Declare};
 use rebundle_model::digest::{DigestKey, RowDigest};
 use rebundle_model::layout::{Digest, UploadKey};
-use rebundle_model::project::{Placing, Seat, Seating, StagePlacing, Switch, Versions};
+use rebundle_model::project::{Placing, Seat, Seating, StagePlacing};
 use rebundle_model::refresh::Amendment;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{JobId, RunId, RunSeq, TableId, TableName, UserName};
@@ -43,11 +43,7 @@ pub enum Command {
     PlaceStage(Box<StagePlacing>),
     Seat(Seating),
     /// Publishes or restores a stage, if production's tables have these versions.
-    Switch {
-        switch: Box<Switch>,
-        versions: Versions,
-        data_bucket: String,
-    },
+    Switch(Box<super::stages::CheckedSwitch>),
     /// Voids this owner's reservations under the ID, or with none everybody's.
     Withdraw {
         run: RunId,

@@ -10,7 +10,7 @@ use rebundle_model::api::stages::{StageState, StageSummary};
 use rebundle_model::project::{Stage, StagePlacing, StagedTable, Switch, Versions};
 use rebundle_model::{Problem, RunSeq, StageName, TableName, UnixMillis};
 
-use crate::commands::{applies, reservations, restore, tables};
+use crate::commands::{applies, decisions, reservations, restore, tables};
 use crate::guards::{checks, revisions};
 use crate::state::records::{Retired, Table, TableKind};
 use crate::state::store::Typed;
@@ -51,11 +51,23 @@ pub fn to_apply(records: &dyn Records, name: &StageName, now: UnixMillis) -> Res
 
 /// Drops all tables but those that are kept. If one of these has changed since it was judged, it drops
 /// them too, and gives their names.
-pub fn place(txn: &mut Txn, StagePlacing { stage, kept }: &StagePlacing) -> Result<Vec<TableName>> {
+pub fn place(txn: &mut Txn, placing: &StagePlacing) -> Result<Vec<TableName>> {
+    decisions::once(txn, (placing.stage.seq, 0), |txn| place_anew(txn, placing))
+}
+
+fn place_anew(
+    txn: &mut Txn,
+    StagePlacing { stage, kept }: &StagePlacing,
+) -> Result<Vec<TableName>> {
     let name = &stage.name;
     let mut present = to_apply(txn, name, txn.now)?;
     if txn.find(&keys::stage(name))?.is_some_and(|it| it.last_command() > stage.seq) {
         return Err(overtaken(name));
+    } else if txn.find(&keys::name_seq(&name.any_table()))? >= Some(stage.seq) {
+        return Err(Problem::conflict(format!(
+            "the stage `{name}` was dropped after this apply was sent"
+        ))
+        .hint("apply again if you still want it"));
     }
     let is_kept = |table: &Table| kept.iter().any(|it| Some(it.1) == applies::turn(table));
     let has_all = present.iter().filter(|it| is_kept(it)).count() == kept.len();
@@ -78,7 +90,10 @@ pub fn drop(txn: &mut Txn, name: &StageName, seen: u64) -> Result<StageSummary> 
         txn,
         to_apply(txn, name, txn.now).map_err(|it| it.hint("its tables are production's now"))?,
     )?;
-    stage.staged_names().try_for_each(|it| reservations::fence(txn, &it))?;
+    stage
+        .staged_names()
+        .chain([name.any_table()])
+        .try_for_each(|it| reservations::fence(txn, &it))?;
     txn.delete(keys::stage(name));
     Ok(stage.summary())
 }
@@ -146,18 +161,35 @@ pub fn at_rest(
     Ok(is_at_rest.then_some(versions))
 }
 
-/// Outdated unless production's tables are at rest, in the `versions` that the stage has caught up with.
-pub fn switch(
-    txn: &mut Txn,
-    (switch, versions): (&Switch, &Versions),
-    (retention, data_bucket): (Duration, &str),
-) -> Result<()> {
+/// One attempt at a switch, as the catalog's server has checked it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CheckedSwitch {
+    pub switch: Switch,
+    /// Those of production's tables that the stage has caught up with.
+    pub versions: Versions,
+    /// Higher after each answer that it is outdated.
+    pub attempt: u64,
+    /// What the guards that read rows have against it.
+    pub objection: Option<Problem>,
+    pub data_bucket: String,
+}
+
+/// Outdated unless production's tables are at rest, in its versions.
+pub fn switch(txn: &mut Txn, checked: &CheckedSwitch, retention: Duration) -> Result<()> {
+    let decide = |txn: &mut Txn| switch_anew(txn, checked, retention).map(|()| Vec::new());
+    decisions::once(txn, (checked.switch.seq, checked.attempt), decide).map(|_| ())
+}
+
+fn switch_anew(txn: &mut Txn, checked: &CheckedSwitch, retention: Duration) -> Result<()> {
+    let CheckedSwitch { switch, versions, objection, data_bucket, .. } = checked;
     let (now, request) = (txn.now, &switch.request);
     let (present, mut stage) = (at_rest(txn, switch, now)?, load(txn, &request.stage, now)?);
     if stage.state() == request.to {
         return Ok(());
     } else if present.as_ref() != Some(versions) {
         return Err(Problem::outdated(&stage.name.any_table()));
+    } else if let Some(objection) = objection {
+        return Err(objection.clone());
     }
     // On top of `txn`, so that a refusal of one table leaves all as they were.
     let in_flight = Default::default();

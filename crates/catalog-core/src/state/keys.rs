@@ -29,8 +29,8 @@ use crate::state::marks::MarksRecord;
 use crate::state::paged::{Slot, Slots};
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{
-    Area, FaultsRecord, FinishedRun, Held, Inherited, Jobs, LoggedEdit, Offer, Progress, Refusal,
-    Reservation, Reserved, Run, Step, Sweep, Table, UnorderedRun, Upload, Use,
+    Area, Decision, FaultsRecord, FinishedRun, Held, Inherited, Jobs, LoggedEdit, Offer, Progress,
+    Refusal, Reservation, Reserved, Run, Step, Sweep, Table, UnorderedRun, Upload, Use,
 };
 use crate::state::remakes::{LastRemakes, Remake};
 use crate::state::retractions::Retractions;
@@ -131,6 +131,10 @@ pub fn stage(name: &StageName) -> Key<Stage> {
 
 pub fn stages() -> Keys<Stage> {
     under("stage")
+}
+
+pub fn decision(seq: RunSeq, attempt: u64) -> Key<Decision> {
+    key(format!("stage-decision/{}/{attempt}", seq.0))
 }
 
 /// As [`name_revision`], for a stage's applies, switches and drops.

@@ -43,7 +43,7 @@ pub use inherited::{Dependence, Inherited};
 pub(crate) use jobs::Standing;
 pub use jobs::{Job, Jobs, Replacement};
 pub use reservations::{Reservation, Reserved, UnorderedRun};
-pub use runs::{Diffing, FinishedRun, Guard, Progress, Refusal, Run, Use};
+pub use runs::{Decision, Diffing, FinishedRun, Guard, Progress, Refusal, Run, Use};
 pub use tables::{InheritedChecks, Retired, Schema, Table, TableKind, Target, Totals};
 
 stored_records![
@@ -55,6 +55,7 @@ stored_records![
     ChainIndex,
     Choice,
     ColumnNames,
+    Decision,
     Declarations,
     DigestKey,
     FaultsRecord,

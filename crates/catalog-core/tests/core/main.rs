@@ -32,6 +32,7 @@ mod rollback;
 #[cfg(feature = "sabotage")]
 mod sabotage;
 mod shrinking;
+mod stages;
 mod succession;
 mod summaries;
 mod tables;

@@ -102,32 +102,34 @@ async fn at_rest(
     Ok(Json(shared.read(move |records| stages::at_rest(records, &switch, now().wall)).await?))
 }
 
-/// The guards judge production's tables in those `versions`, which the commit requires, and staged
-/// tables that only a refresh can change.
+/// Only the loop answers, since the guards may object to what a copy of this request has done.
 async fn switch(
     State(shared): State<Shared>,
     caller: Caller,
-    Json((switch, versions)): Json<(Switch, Versions)>,
+    Json((switch, versions, attempt)): Json<(Switch, Versions, u64)>,
 ) -> ApiResult<()> {
     caller.require_scheduler()?;
+    let objection = guard_all(&shared, &switch, &versions).await.err();
+    let data_bucket = shared.bucket.name.clone();
+    let checked = stages::CheckedSwitch { switch, versions, attempt, objection, data_bucket };
+    Ok(Json(shared.command_of(&caller, Command::Switch(Box::new(checked))).await.map(drop)?))
+}
+
+/// The guards judge production's tables in those `versions`, which the commit requires, and staged
+/// tables that only a refresh can change.
+async fn guard_all(shared: &Shared, switch: &Switch, versions: &Versions) -> Result<()> {
     let asked = switch.clone();
     let found = shared.read(move |records| {
         let (stage, now) = (&asked.request.stage, now().wall);
         Ok((stages::at_rest(records, &asked, now)?, stages::load(records, stage, now)?))
     });
     let (present, stage) = found.await?;
-    if stage.state() != switch.request.to && present.as_ref() == Some(&versions) {
-        let names = stage.tables.iter().map(|it| it.table.clone()).zip(stage.staged_names());
-        let guards = Vec::from_iter(names.map(|names| guard(&shared, &switch, names)));
-        stream::iter(guards).buffer_unordered(GUARDED_AT_ONCE).try_collect::<()>().await?;
-    } else if stage.state() != switch.request.to {
-        Err(Problem::outdated(&stage.name.any_table()))?;
-    } else {
-        return Ok(Json(()));
+    if stage.state() == switch.request.to || present.as_ref() != Some(versions) {
+        return Err(Problem::outdated(&stage.name.any_table()));
     }
-    let data_bucket = shared.bucket.name.clone();
-    let command = Command::Switch { switch: Box::new(switch), versions, data_bucket };
-    Ok(Json(shared.command_of(&caller, command).await.map(drop)?))
+    let names = stage.tables.iter().map(|it| it.table.clone()).zip(stage.staged_names());
+    let guards = Vec::from_iter(names.map(|names| guard(shared, switch, names)));
+    stream::iter(guards).buffer_unordered(GUARDED_AT_ONCE).try_collect().await
 }
 
 async fn guard(

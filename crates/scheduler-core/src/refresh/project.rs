@@ -126,8 +126,10 @@ impl Refresh {
         })
     }
 
+    /// Even an apply that is stopping waits for the answer, or its request could act after it has ended.
     pub fn is_unplaced(&self) -> bool {
-        self.project.as_ref().is_some_and(|it| !it.is_placed) && !self.is_stopping()
+        self.project.as_ref().is_some_and(|it| !it.is_placed)
+            && (self.switching().is_none() || !self.is_stopping())
     }
 
     /// What the catalog must be told before anything is run.

@@ -25,6 +25,8 @@ pub struct Switching {
     pub versions: Versions,
     /// The catalog may have been asked to switch, so only its answer can end this.
     pub is_asked: bool,
+    /// How often the catalog has found it outdated. Each attempt has one answer, however often it is sent.
+    pub attempt: u64,
 }
 
 impl Project {
@@ -43,7 +45,8 @@ impl Project {
         let staged =
             tables.iter().zip(stage.staged_names()).filter(|_| to == StageState::Published);
         let held = tables.iter().map(|it| it.table.clone()).collect();
-        let switching = Switching { switch, held, versions: Versions::new(), is_asked: false };
+        let (versions, is_asked, attempt) = Default::default();
+        let switching = Switching { switch, held, versions, is_asked, attempt };
         let models = staged.map(model).collect();
         Self { fingerprint, seq, places: 0, models, is_placed: false, switching: Some(switching) }
     }
@@ -88,10 +91,16 @@ impl Refresh {
         if !lasts(&problem) {
             return Err(problem);
         }
+        self.fail(problem);
+        self.place(&[]);
+        Ok(())
+    }
+
+    /// It ends once its runs have.
+    pub fn fail(&mut self, problem: Problem) {
         if !self.status.state.has_ended() {
             self.status.error = Some(problem);
         }
-        Ok(())
     }
 
     pub fn place_switch(&mut self, versions: Versions) {
@@ -121,7 +130,8 @@ impl Refresh {
             Ok(()) => self.end(RunState::Done, now),
             Err(problem) if problem.kind == ProblemKind::Outdated => {
                 // A refresh has slipped in, and may have read later input. So it all begins again.
-                self.switching_mut().expect("it was asked").is_asked = false;
+                let switching = self.switching_mut().expect("it was asked");
+                (switching.is_asked, switching.attempt) = (false, switching.attempt + 1);
                 self.project.as_mut().expect("it was asked").is_placed = false;
                 self.runs.iter_mut().for_each(|it| it.round = None);
                 (self.question.imports, self.question.served) = Default::default();

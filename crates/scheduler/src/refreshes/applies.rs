@@ -117,7 +117,7 @@ impl Refreshes {
                     "the later apply `{apply}` has taken over the stage `{name}`"
                 ))
                 .hint(format!("`rebundle wait {apply}` follows it"));
-                self.change(&machine, |it| it.refuse_place(problem)).await??;
+                self.change(&machine, |it| it.fail(problem)).await?;
             }
             self.until_ended(&id).await?;
         }

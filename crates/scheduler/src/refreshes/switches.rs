@@ -96,8 +96,8 @@ impl Refreshes {
         else {
             return Ok(false);
         };
-        let answer =
-            self.submitter.ask_about_stage("switch", &(asked.switch, asked.versions)).await;
+        let attempt = (asked.switch, asked.versions, asked.attempt);
+        let answer = self.submitter.ask_about_stage("switch", &attempt).await;
         self.change(machine, |it| it.end_switch(now().wall, answer)).await?.map(|()| true)
     }
 }

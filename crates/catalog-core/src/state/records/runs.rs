@@ -75,6 +75,13 @@ pub struct Guard {
     pub retracted: u64,
 }
 
+/// The answer to the placing or the switch of a stage.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Decision {
+    pub moved: Vec<rebundle_model::TableName>,
+    pub refusal: Option<Refusal>,
+}
+
 /// Why a run was not opened.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Refusal {
