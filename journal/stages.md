@@ -38,3 +38,29 @@ The commit is the ordinary publish of each table, in a transaction on top of the
 
 It is an ordinary `--diff` run of `SELECT shared columns FROM staged` into production's table, which is durable and spread over the workers with no new task. It reads the staged table once
 more than a comparison of stored digests would. That is the first thing to try if diffs prove slow.
+
+## Late and doubled requests
+
+The independent check doubled the scheduler's requests to the catalog, and 8 of 12 stages lost their tables after `apply --stage` had exited 0. A placing drops
+whatever its apply does not keep, and was refused only if a *later* command had come. So its own copy dropped what the apply had since built.
+
+Going through every request of an apply found four more of the kind:
+
+| Copy | Did |
+|---|---|
+| Of a placing, after `drop --stage` | Brought the stage back, without tables |
+| Of a placing that was refused, or whose apply was cancelled while it had no answer | Dropped tables after the apply had ended |
+| Of a switch that a guard had refused, or that was outdated and then cancelled | Published after the user was told that nothing had changed |
+| Of a switch that was just being committed | Failed in the guards, which no longer found the staged tables. The user was told of a refusal |
+
+The fence and the seat of a plain apply only ever raise a number, and users' own requests have receipts.
+
+| Option | Why not |
+|---|---|
+| Refuse a placing with the stage's own number | Mends the first case alone, and a retry after a lost reply needs the first answer |
+| Keep each stage's last answer | A later command can replace it before the retry arrives, and a drop deletes it |
+| The receipts of the users' API | They are written after the act, so a takeover in between leaves "unknown", which a switch cannot end with |
+| **Record each answer in the transaction that acts**, under the command's number | Chosen. It is how a run's open is answered |
+
+A switch that is outdated begins again, so its attempts are numbered. The guards that read rows now hand their objection to the loop, which answers from its record first.
+An apply that is cancelled still waits for the answer to its placing.
