@@ -195,3 +195,10 @@ The first scripts reached a loss through a staging table 16 times in 4,000 seeds
 One run works at a time, and runs cross only by a cancel and a resume. So 600 seeds did not notice the
 deliberate bug `KeepAnyRows`, which is the simulator's to find. There are no faults, migrations, forks, imports in place,
 changes of columns or Python functions. Every export begins at block 0, or is appended.
+
+## Applies and stages
+
+Most of an apply is in the scheduler's server, which the driver in one process replaces. So these histories run on real processes, as those of reorgs do, and are few.
+A seed edits six models that read each other, and mixes applies, selections, races, failures, runs by hand, imports, refreshes, stages, publishes and restores. Half of the commands
+meet a kill of the scheduler or the catalog, or have a request held back until a later move. The model predicts every row of production and of each stage, each diff, and each
+refusal, and a reader polls through every switch.

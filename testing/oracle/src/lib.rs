@@ -6,12 +6,13 @@
 //!   nor a refusal changes one, and that nothing is refused unless a rule names it.
 //! - `player` also types the declarations that refusals print, and tries again.
 //! - `refreshes` has histories and a judge of its own, on the same product.
-//! - `forks` has those of reorgs, on real processes.
+//! - `forks` has those of reorgs, and `projects` those of applies and stages, on real processes.
 
 mod drivers;
 pub mod forks;
 mod judge;
 mod player;
+pub mod projects;
 pub mod refreshes;
 mod scenes;
 mod script;
