@@ -37,3 +37,21 @@ A status with all 42,000 bundles is several megabytes, and asks the catalog whic
 The guess was that this would be a handful of ranges. It is for a finished run. In the middle of one it is thousands, because the costliest bundles go first and so finish scattered over the chain. The screenshot of a 42,000-bundle run looked like noise, and one 3-pixel failed cell could not have been found in it without the ring that unresolved and failed bundles get.
 
 The page is plain modules with no build step. Every string becomes a text node, and a Trusted Types policy makes the browser refuse any assignment of markup, so a later mistake fails instead of running.
+
+## Advice comes from the scheduler
+
+The page worked out its commands in JavaScript, from a few facts, and two of seven jobs failed in a real browser. It offered a refresh where `refresh --dry-run`
+said "blocked", made up the paths of ABI files, and forgot `--dialect`. The scheduler now gives each table's state and each stopped run's steps, and the page, `table` and `status` only show them.
+
+**A table's state** is its plan's. But a plan cannot know that a function will fail, or that the shrink guard will refuse. So a refresh that ends keeps, for each blocked table,
+the cause and a digest of the functions and input versions that it tried. While the plan would try the same, the table is blocked. Afterwards it is stale, and the old cause is quoted.
+
+**ABI files.** The scheduler has their text, and no path. A recorded path would be wrong on another machine or in another folder, so the command says `--abis-of RUN`.
+
+**Later blocks.** The mend of a failed first run named only the failed bundles, so the broken function kept its claim on all later blocks. The first idea was to add
+`--blocks END:`, but a range wholly outside the input is refused. The second began that range at the last bundle. It ran, and the next refresh then stopped to ask which
+of the two functions was meant: only a run over all of a table takes its later blocks beyond doubt. So a run that had asked for later blocks is mended on all of its own, as is
+one whose rows can move, such as a running total. Bundles that come out the same keep their files.
+
+**The graph** of an apply is laid out by the page: a column for each level, sorted by the mean place of each card's inputs. A layout library would have been the page's
+only dependency. Above 40 models it leaves out those with nothing to do.

@@ -18,6 +18,9 @@ class RunOptions(TypedDict, total=False):
     sources: str | Sequence[str]
     blocks: Blocks | None
     abi: StrPath | Sequence[StrPath]
+    abis_of: str
+    param: Mapping[str, str | int]
+    namespace: str
     dialect: Dialect
     block_column: str
     priority: int

@@ -50,6 +50,7 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     pin,
     pins,
     stages::list_stages,
+    stages::show_stage,
     stages::drop_stage,
     listings::files_in,
     table_coverage,
@@ -102,7 +103,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/lineage", get(refresh::lineage))
         .route("/api/v1/pins", post(pins))
         .route("/api/v1/stages", get(stages::list_stages))
-        .route("/api/v1/stages/{stage}", axum::routing::delete(stages::drop_stage))
+        .route("/api/v1/stages/{stage}", get(stages::show_stage).delete(stages::drop_stage))
         .route("/api/v1/tables/{table}/hashes", post(chains::of_import))
         .route("/api/v1/forks", post(chains::refuse_forks))
         .route("/api/v1/tables/{table}/stale", get(refresh::stale))
@@ -192,6 +193,10 @@ async fn table(
     let detail = shared.read(move |records| Ok((read::detail(records, &name)?, credit)));
     let mut detail = Json(detail.await?.0);
     let pin = &detail.0.summary.pin;
+    detail.0.types = match &pin.columns {
+        Columns::Imported(columns) => columns.iter().map(rebundle_sources::type_name).collect(),
+        Columns::Target(columns) => columns.iter().map(|it| it.ty.to_string()).collect(),
+    };
     if matches!(pin.columns, Columns::Target(_)) {
         detail.0.iceberg = Some(shared.warehouse.locate(pin.id).await?);
     }

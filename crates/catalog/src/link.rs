@@ -44,6 +44,7 @@ pub fn routes(shared: Shared) -> Router {
             link::REFRESHES_PATH,
             post(crate::api::refresh::plan).layer(DefaultBodyLimit::disable()),
         )
+        .route(link::SURVEYS_PATH, post(crate::api::refresh::survey))
         .route(link::TABLE_ENDS_PATH, post(crate::api::refresh::ends))
         .route(link::ENDS_PATH, post(crate::ends::of_submit))
         .route(link::MAKERS_PATH, post(crate::hash_keys::makers))

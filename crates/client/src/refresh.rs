@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rebundle_model::api::advice::{Freshness, RunAdvice};
 use rebundle_model::api::refresh::{
     RefreshRequest, RefreshStatus, Refreshed, StaleRange, WaitQuery,
 };
@@ -16,6 +17,15 @@ impl Client {
     pub async fn stale(&self, table: &TableName, at_work: &[RunId]) -> Result<Vec<StaleRange>> {
         let at_work = Vec::from_iter(at_work.iter().map(RunId::as_str)).join(",");
         self.catalog(Request::get(format!("tables/{table}/stale?at_work={at_work}"))).await
+    }
+
+    /// None for an import.
+    pub async fn freshness(&self, table: &TableName) -> Result<Option<Freshness>> {
+        self.scheduler(Request::get(format!("freshness/{table}"))).await
+    }
+
+    pub async fn advice(&self, run: &RunId) -> Result<RunAdvice> {
+        self.scheduler(Request::get(format!("runs/{run}/advice"))).await
     }
 
     /// Starts a refresh, or attaches to it if it has this ID and body already.

@@ -194,6 +194,15 @@ pub struct TablePlan {
     pub work: Result<Vec<Work>, Problem>,
 }
 
+/// A table's plan, with what else its [state](crate::api::advice::Freshness) takes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Surveyed {
+    pub plan: TablePlan,
+    /// With the imports.
+    pub sources: Vec<TableName>,
+    pub half_rewritten: Vec<crate::api::advice::HalfRewritten>,
+}
+
 /// What of a table is left until other runs have ended. Each says which, and why.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Deferral {

@@ -8,6 +8,7 @@
 //! - `work`: which worker computes what, until a job's results tile its input.
 //! - `commits`: from a sealed manifest to its outcome, at a pace that the catalog can bear.
 
+pub mod advice;
 pub mod bundles;
 mod commits;
 mod config;

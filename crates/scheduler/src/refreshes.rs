@@ -4,6 +4,7 @@
 //! machine is durable before anything acts on it or shows it.
 
 mod applies;
+mod freshness;
 mod switches;
 mod verdicts;
 

@@ -68,7 +68,8 @@ impl Metrics {
         let known = records.iter().filter_map(|it| Outcome::decode(it).ok());
         // A table's last blocked end sorts before its last fresh one.
         let mut blocked_at = BTreeMap::new();
-        for Outcome { table, is_blocked, at } in known.filter(|it| ends.contains_key(&it.table)) {
+        for Outcome { table, is_blocked, at, .. } in known.filter(|it| ends.contains_key(&it.table))
+        {
             let is_last = blocked_at.get(&table).is_none_or(|it| *it <= at);
             self.blocked.get_or_create(&label(&table)).set(i64::from(is_blocked || !is_last));
             if is_blocked {

@@ -28,6 +28,8 @@ async function request(method, path, authorization, query = "", patience = PATIE
   } catch {
     throw new Problem({ kind: "unavailable", message: "the scheduler does not answer", isUnanswered: true });
   }
+  // It has expired, or its user was revoked, so nothing is asked with it again.
+  if (body?.kind === "unauthenticated" && authorization === session()) forgetSession();
   if (!response.ok) throw new Problem(body);
   return body;
 }

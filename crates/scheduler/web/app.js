@@ -1,6 +1,7 @@
 // Picks the view that the address names, and keeps it current.
 
-import { Problem, adoptSession, get, hasSession, linkTo, signIn } from "./api.js";
+import { Problem, adoptSession, aside, get, hasSession, linkTo, signIn } from "./api.js";
+import { stageView, stagesView } from "./applies.js";
 import { clusterView } from "./cluster.js";
 import { h, link, prose, update } from "./dom.js";
 import { alarms, isActive, isUnanswered, mayHaveSuccessor, otherSchedulers, watchHealth } from "./health.js";
@@ -25,8 +26,16 @@ let offered;
 function view(section, name, detail) {
   if (section === "cluster") return clusterView();
   if (section === "refreshes") return name ? refreshView(name, { user, act }) : refreshesView();
+  if (section === "stages") return name ? stageView(name) : stagesView();
   if (section === "tables") return name ? tableView(name) : tablesView();
-  return name ? runView(name, detail, { user, act }) : runsView();
+  return name ? runView(name, detail, { user, act }).catch((problem) => refreshInstead(name, problem)) : runsView();
+}
+
+// Runs and refreshes share their IDs, and the commands take either.
+async function refreshInstead(id, problem) {
+  if (problem.kind !== "not_found" || !(await aside(["refreshes", id]))) throw problem;
+  location.replace(link("", "refreshes", id).href);
+  return refreshView(id, { user, act });
 }
 
 // Fills one of the places around `main`, or hides it.

@@ -18,7 +18,7 @@ export async function clusterView() {
   };
   return h(
     "div",
-    {},
+    { className: "cards" },
     h("h1", {}, "Cluster"),
     table(health?.servers ?? [], columns, "Asking the nodes."),
     load && [catalog(load[1]), fleet(load[0])],

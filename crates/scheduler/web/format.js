@@ -28,14 +28,3 @@ export function duration(millis) {
   if (minutes < 60) return `${minutes}m ${seconds % 60}s`;
   return `${Math.floor(minutes / 60)}h ${minutes % 60}m`;
 }
-
-// A column's type, as Iceberg spells it.
-export function typeName(type) {
-  if (typeof type === "string") return type;
-  const { decimal, fixed, list, map, struct } = type;
-  if (decimal) return `decimal(${decimal.precision}, ${decimal.scale})`;
-  if (list) return `list<${typeName(list.type)}>`;
-  if (map) return `map<${typeName(map.key.type)}, ${typeName(map.value.type)}>`;
-  if (struct) return `struct<${struct.map((f) => `${f.name}: ${typeName(f.type)}`).join(", ")}>`;
-  return `fixed[${fixed}]`;
-}

@@ -1,9 +1,9 @@
 // What tables are made from, and what is stale in them.
 
+import { stepsOf } from "./advice.js";
 import { get } from "./api.js";
-import { badge, command, faint, h, link, prose, table } from "./dom.js";
-import { blocks, counted } from "./format.js";
-import { hasEnded } from "./progress.js";
+import { badge, faint, h, link, prose, table } from "./dom.js";
+import { counted } from "./format.js";
 
 // These answers can cost the catalog seconds, so one is kept this many times as long as it took.
 const KEPT_TIMES = 10;
@@ -26,9 +26,9 @@ async function costly(...path) {
   return entry.answer;
 }
 
-// From each table that runs have written to its lineage.
+// From each table that runs have written to its sources and its state.
 export async function lineages() {
-  const all = await costly("lineage");
+  const all = await costly("freshness");
   return all && new Map(all.map((lineage) => [lineage.table, lineage]));
 }
 
@@ -38,10 +38,9 @@ export const tableLinks = (names) => names.map((name, place) => [place > 0 && ",
 
 export const explained = ({ message, hint }) => prose(hint ? `${message} (${hint})` : message);
 
-export function freshness({ stale, half_rewritten, blocked_by }) {
-  if (blocked_by) return badge("blocked");
-  if (half_rewritten > 0) return badge("stale", "half rewritten");
-  return stale > 0 ? badge("stale", counted(stale, "stale bundle")) : badge("fresh");
+export function freshness({ state, stale }) {
+  if (state === "half_rewritten") return badge("stale", "half rewritten");
+  return badge(state, state === "stale" ? counted(stale, "stale bundle") : state);
 }
 
 // A table that is reached in several ways is opened only the first time.
@@ -63,19 +62,17 @@ export function family(all, name) {
   return h("div", { id: "family" }, section("sources", "Made from", (of) => all.get(of)?.sources ?? []), section("readers", "Read by", readers));
 }
 
-function remedy({ table: name, stale, is_writable, blocked_by }, refreshes) {
-  if (blocked_by) return h("p", { className: "panel failed" }, h("strong", {}, "A refresh would stop here: "), explained(blocked_by));
-  if (stale === 0) return null;
-  const { run } = refreshes.find((refresh) => !hasEnded(refresh) && refresh.tables.some(({ table }) => table === name)) ?? {};
-  if (run) return h("p", {}, "The refresh ", link(run, "refreshes", run), " is under way.");
-  return is_writable ? command(`rebundle refresh ${name}`) : h("p", {}, "Somebody who may write it can refresh it.");
-}
-
-// `due` goes through any number of tables. The table's own list adds what a run left half rewritten.
-export function staleSection(detail, lineage, due = [], refreshes = []) {
-  const causes = new Set(due.map(({ cause }) => cause));
-  const own = detail.stale.filter(({ reason }) => !causes.has(reason)).map(({ blocks, reason }) => ({ ...blocks, cause: reason }));
-  const ranges = [...due, ...own].sort((a, b) => a.start - b.start);
-  const content = [ranges.length > 0 && table(ranges, { Blocks: blocks, Because: ({ cause }) => prose(cause) }), lineage && remedy(lineage, refreshes)];
-  return content.some(Boolean) && h("section", { id: "stale" }, h("h2", {}, "Stale"), content);
+// `due` goes through any number of tables. `named` gives the text for a range of blocks.
+export function stateSection(known, due = [], named) {
+  if (!known || known.state === "fresh") return null;
+  const left = known.half_rewritten.flatMap(({ run, bundles }) => bundles.map((range) => ({ ...range, run })));
+  const list = (id, heading, ranges, columns) => ranges.length > 0 && h("div", { id }, h("h2", {}, heading), table(ranges, { Blocks: named, ...columns }));
+  const underWay = known.refresh && h("p", {}, "The refresh ", link(known.refresh, "refreshes", known.refresh), " is under way.");
+  return h(
+    "section",
+    { id: "stale" },
+    list("stale-blocks", "Stale", due, { Because: ({ cause }) => prose(cause) }),
+    list("half-rewritten", "Half rewritten", left, { By: ({ run }) => link(run, "runs", run) }),
+    (underWay || known.steps.length > 0) && h("div", { id: "advice", className: `panel ${known.state === "blocked" ? "failed" : ""}` }, underWay, stepsOf(known)),
+  );
 }

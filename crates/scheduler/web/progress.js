@@ -53,9 +53,10 @@ export function waiting(run) {
   return WAITS[run.waiting_for];
 }
 
-export function rowChange({ restores, repairs, rows, rows_before, rows_refused, counts, added, removed }) {
+export function rowChange({ state, undoing, restores, repairs, rows, rows_before, rows_refused, counts, added, removed }) {
+  if (added != null && state !== "done") return hasStopped({ state }) ? "a diff that stopped, and has no result" : "a diff";
   if (added != null) return `a diff: would add ${counted(added, "row")}, and remove ${number(removed)}`;
-  if (restores) return "puts earlier rows back";
+  if (restores) return `puts earlier rows back${undoing ? `: ${undoing.rolls_back ? "undoes" : "as after"} ${Object.values(undoing)}` : ""}`;
   if (repairs) return `repairs the files of ${repairs}`;
   if (rows_before == null) return counted(rows, "row");
   const before = `${counted(rows_before, "row")} before`;

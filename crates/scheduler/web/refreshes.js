@@ -1,6 +1,7 @@
 // The list of refreshes, and how far one has come in each table.
 
 import { aside, cancelRefresh, get } from "./api.js";
+import { applyView } from "./applies.js";
 import { controls } from "./controls.js";
 import { badge, facts, faint, h, link, table } from "./dom.js";
 import { blocks, number, time } from "./format.js";
@@ -20,12 +21,13 @@ export async function refreshesView() {
     Submitted: ({ submitted_at }) => time(submitted_at),
     Took: elapsed,
   };
-  const list = table(await get("refreshes"), columns, "No refreshes yet. `rebundle refresh` starts one.", ({ run }) => `refresh-${run}`);
+  const list = table(await get("refreshes"), columns, "No refreshes yet. `rebundle refresh` or `rebundle apply` starts one.", ({ run }) => `refresh-${run}`);
   return h("div", { id: "refreshes", className: "cards" }, h("h1", {}, "Refreshes"), list);
 }
 
 export async function refreshView(id, viewer) {
   const [refresh, unfinished = []] = await Promise.all([get("refreshes", id), aside(["runs"], "?newest=0")]);
+  if (refresh.is_apply) return applyView(id, viewer);
   const runLine = (id) => {
     const run = unfinished.find(({ run }) => run === id);
     const progress = run && [h("div", { className: "progress" }, bar(run), h("span", {}, settled(run))), attention(run), faint(waiting(run) ?? rate(run))];

@@ -1,6 +1,6 @@
 // The list of runs, one run, and one of its bundles.
 
-import { advice, whatRemains } from "./advice.js";
+import { advice, adviceOn } from "./advice.js";
 import { get, newestRuns, order } from "./api.js";
 import { controls } from "./controls.js";
 import { badge, facts, faint, h, link, plain, prose, table } from "./dom.js";
@@ -77,8 +77,7 @@ function printed({ entries, dropped_bytes }) {
 function control(run, known, viewer) {
   const button = controls(run, viewer);
   if (isUnstoppable(run)) return faint("All of its commits are on their way, so it is too late to cancel.");
-  const isMended = known?.remains?.left.length === 0 && !run.restores;
-  if (run.undone || isMended) return null;
+  if (run.undone || known?.is_mended) return null;
   if (run.resumable || run.stopping) return button("Resume", () => order(run, "resume"));
   const question = `Cancel ${run.run}? ${run.added == null ? "What it has committed stays." : "A diff cannot be resumed."}`;
   return !hasEnded(run) && button("Cancel", () => order(run, "cancel"), question);
@@ -108,7 +107,7 @@ export async function runView(id, block, viewer) {
     get("runs", id, "logs"),
     block && bundleWith(id, block),
   ]);
-  const [isKnown, known] = await Promise.all([addFates([run]), whatRemains(run)]);
+  const [isKnown, known] = await Promise.all([addFates([run]), adviceOn(run)]);
   const choose = (block) => location.replace(link("", "runs", id, block).href);
   const seek = h("input", { id: "seek", placeholder: "Open a block's bundle", ariaLabel: "Block", inputMode: "numeric" });
   seek.onkeydown = ({ key, target }) => {
@@ -129,6 +128,8 @@ export async function runView(id, block, viewer) {
       Table: tableOf(run),
       Bundles: settled(run),
       Rows: rowChange(run),
+      "Rolls back": run.undoing?.rolls_back && named(run.undoing.rolls_back, "runs"),
+      "Goes back to": run.undoing?.restores_to && named(run.undoing.restores_to, "runs"),
       Unchanged: ifAny(run.unchanged, "kept the old files"),
       Skipped: ifAny(run.skipped, "with gaps"),
       "Held back": ifAny(run.held_back, "until it is known to keep the old rows"),
@@ -147,7 +148,7 @@ export async function runView(id, block, viewer) {
     run.failed_check &&
       section("failed-check", `It would fail in ${counted(run.bundles_failing_checks, "bundle")}`, h("section", { className: "panel failed" }, failure(run.failed_check))),
     run.errors.length > 0 && section("errors", "Errors", run.errors.map(errorPanel)),
-    hasStopped(run) && advice(run, known),
+    hasStopped(run) && advice(known),
     section("bundles", "Bundles", [
       h("div", { className: "legend" }, STATES.map((state) => badge(state, `${number(run.counts[state])} ${state}`))),
       bundleMap(stretches, bundle?.first_block, choose),

@@ -1,9 +1,9 @@
 // The list of tables, and which run wrote each range of one.
 
-import { aside, get } from "./api.js";
+import { get } from "./api.js";
 import { facts, faint, h, link, table } from "./dom.js";
-import { blocks, bundleOf, bundlesIn, number, size, typeName } from "./format.js";
-import { family, freshness, lineages, staleRanges, staleSection, tableLinks } from "./lineage.js";
+import { blocks, bundleOf, bundlesIn, number, size } from "./format.js";
+import { family, freshness, lineages, staleRanges, stateSection, tableLinks } from "./lineage.js";
 
 function kind({ columns, block_column }) {
   if (columns.imported) return block_column ? "imported" : "lookup";
@@ -26,11 +26,12 @@ export async function tablesView() {
 }
 
 export async function tableView(name) {
-  const [detail, all, due, refreshes] = await Promise.all([get("tables", name), lineages(), staleRanges(name), aside(["refreshes"])]);
+  const [detail, all, due] = await Promise.all([get("tables", name), lineages(), staleRanges(name)]);
+  const named = (range) => (detail.block_column ? blocks(range) : "all rows");
   const lineage = all?.get(detail.name);
   const by = (deed, run) => run && h("div", {}, faint(`${deed} by `), link(run, "runs", run));
   const writers = {
-    Blocks: (written) => (detail.block_column ? blocks(written.blocks) : "all rows"),
+    Blocks: (written) => named(written.blocks),
     Bundles: (written) => number(bundlesIn(written.blocks)),
     Run: ({ run }) => link(run, "runs", run),
     Owner: ({ user }) => user,
@@ -38,7 +39,7 @@ export async function tableView(name) {
     Inputs: ({ inputs }) => inputs.map(({ table, version }) => [link(table, "tables", table), faint(` version ${version} `)]),
     "": ({ restored_by, refreshed_by }) => [by("put back", restored_by), by("refreshed", refreshed_by)],
   };
-  const columns = { Column: ({ name }) => name, Type: ({ type }) => h("code", {}, typeName(type)) };
+  const typed = (detail.columns.imported ?? detail.columns.target).map(({ name }, place) => ({ name, type: detail.types[place] }));
   return h(
     "div",
     {},
@@ -52,7 +53,7 @@ export async function tableView(name) {
       "Block column": detail.block_column,
     }),
     all && family(all, detail.name),
-    staleSection(detail, lineage, due, refreshes),
+    stateSection(lineage, due, named),
     detail.columns.target && [h("h2", {}, "Written by"), table(detail.written, writers, "Nothing yet.")],
     detail.partial.length > 0 && [
       h("h2", {}, "Partial bundles"),
@@ -61,6 +62,6 @@ export async function tableView(name) {
     h("h2", {}, "Gaps"),
     table(detail.gaps, { Blocks: blocks, Bundles: (gap) => number(bundlesIn(gap)) }, "None."),
     h("h2", {}, "Columns"),
-    table(detail.columns.imported ?? detail.columns.target, columns),
+    table(typed, { Column: ({ name }) => name, Type: ({ type }) => h("code", {}, type) }),
   );
 }

@@ -28,6 +28,7 @@ pub mod shared_values;
 pub mod steps;
 pub mod stores;
 pub mod tip;
+mod type_names;
 mod value_hashes;
 
 use std::collections::HashMap;
@@ -50,6 +51,7 @@ pub use self::meanings::with_bytes;
 pub use self::shards::mark_counted;
 use self::steps::Progress;
 use self::stores::read_problem;
+pub use self::type_names::type_name;
 
 /// A file of the next version.
 #[derive(Clone)]

@@ -3,7 +3,6 @@
 mod export;
 mod import;
 mod query;
-mod type_names;
 mod verify;
 
 use rebundle_sources::{steps, stores};
@@ -11,6 +10,6 @@ use rebundle_sources::{steps, stores};
 pub use export::{Exported, export};
 pub use import::{Destination, Follower, ImportOptions, Imported, Look, Place, import};
 pub use query::{Answer, Preview, query};
+pub use rebundle_sources::type_name;
 pub use steps::Progress;
-pub use type_names::type_name;
 pub use verify::{Damage, Verified, verify};

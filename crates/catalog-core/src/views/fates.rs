@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use rebundle_model::api::runs::BlockBounds;
-use rebundle_model::api::undo::{Fate, Remains, Undone};
+use rebundle_model::api::undo::{Fate, Remains, Undoing, Undone};
 use rebundle_model::{BlockRange, BundleSet, RunId, RunSeq};
 
 use crate::guards::columns;
+use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
 use crate::lineage::reach;
 use crate::lineage::recipes::onwards;
 use crate::state::load;
 use crate::state::records::{Table, TableKind};
+use crate::state::writers::Act;
 use crate::{Records, Result};
 
 /// Leaves out the runs that were never opened.
@@ -27,7 +29,15 @@ pub fn fates(records: &dyn Records, ids: &[RunId]) -> Result<BTreeMap<RunId, Fat
                 place.insert(table.zip(history))
             }
         };
-        fates.insert(id, fate(records, known.as_ref(), run.opened.seq, progress.settled)?);
+        let undoing =
+            run.rolls_back.zip(known.as_ref()).map(|((of, _), (_, history))| {
+                match history.find(run.opened.seq).map(|it| &it.act) {
+                    Some(Act::Restore(_)) => Undoing::RestoresTo(of),
+                    _ => Undoing::RollsBack(of),
+                }
+            });
+        let fate = fate(records, known.as_ref(), run.opened.seq, progress.settled)?;
+        fates.insert(id, Fate { undoing, ..fate });
     }
     Ok(fates)
 }
@@ -39,7 +49,7 @@ fn fate(
     settled: u64,
 ) -> Result<Fate> {
     let undone = |reason| Undone { reason, lost: false, unfinished_undo: None };
-    let gone = |reason| Fate { table: None, undone: Some(undone(reason)), settled };
+    let gone = |reason| Fate { table: None, undone: Some(undone(reason)), settled, undoing: None };
     Ok(match table {
         None => gone("its table has been dropped or replaced".to_owned()),
         Some((Table { name, retired: Some(retired), .. }, _)) => gone(match retired.successor {
@@ -49,6 +59,7 @@ fn fate(
         Some((table, history)) => Fate {
             table: Some(table.name.clone()),
             settled,
+            undoing: None,
             undone: history.undoer(run).map(|by| undone_by(records, &by.run)).transpose()?,
         },
     })
@@ -79,6 +90,7 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
             has_its_sources: true,
             awaited: Vec::new(),
             drops_checks: false,
+            moves_rows: false,
             left: run.bundles.difference(&reach::of(records, id, &run, &progress)?),
             own: run.bundles,
             table: table.name,
@@ -122,6 +134,7 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
         has_its_sources,
         awaited,
         drops_checks: asked.is_some_and(|it| it.drops_checks),
+        moves_rows: recipe.is_some_and(can_move_rows),
         left,
         own,
         table: table.name,

@@ -67,6 +67,7 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
         made_beside,
         checks: checks::kept(records, &table)?,
         declared: declarations(records, table.id)?,
+        types: Vec::new(),
         iceberg: None,
     })
 }

@@ -4,7 +4,7 @@ use axum::extract::State;
 use rebundle_catalog_core::{Command, coverage, read, refresh};
 use rebundle_model::api::lineage::Lineage;
 use rebundle_model::api::refresh::{StaleQuery, StaleRange};
-use rebundle_model::refresh::{Amendment, PlanQuestion, RefreshPlan};
+use rebundle_model::refresh::{Amendment, PlanQuestion, RefreshPlan, Surveyed};
 use rebundle_model::{Problem, TableName};
 use rebundle_node::http::{Json, Path, Query};
 use rebundle_node::{ApiResult, Caller, now};
@@ -58,6 +58,15 @@ pub async fn plan(
 ) -> ApiResult<RefreshPlan> {
     caller.require_scheduler()?;
     Ok(Json(shared.read(move |records| refresh::plan(records, &question)).await?))
+}
+
+pub async fn survey(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Json(question): Json<PlanQuestion>,
+) -> ApiResult<Vec<Surveyed>> {
+    caller.require_scheduler()?;
+    Ok(Json(shared.read(move |records| refresh::survey(records, question)).await?))
 }
 
 pub async fn amend(

@@ -6,7 +6,7 @@ use axum::routing::post;
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::{Answer, Command, Edit, Result, stages};
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
-use rebundle_model::api::stages::{StageState, StageSummary};
+use rebundle_model::api::stages::{StageDetail, StageState, StageSummary};
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::project::{Stage, StagePlacing, Switch, Versions};
 use rebundle_model::{Problem, StageName, TableName};
@@ -29,6 +29,19 @@ pub async fn list_stages(
     caller: Caller,
 ) -> ApiResult<Vec<StageSummary>> {
     answer(&shared, &caller, |records| stages::list(records, now().wall)).await
+}
+
+/// Show a stage, with the ID of its last apply
+#[utoipa::path(get, path = "/api/v1/stages/{stage}", tag = "applies", params(("stage" = String, Path)),
+    responses((status = OK, body = StageDetail), (status = "default", body = Problem)))]
+pub async fn show_stage(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(name): Path<StageName>,
+) -> ApiResult<StageDetail> {
+    let detail = |it: Stage| StageDetail { summary: it.summary(), apply: it.apply };
+    answer(&shared, &caller, move |records| stages::load(records, &name, now().wall).map(detail))
+        .await
 }
 
 /// Drop an unpublished stage, with its tables

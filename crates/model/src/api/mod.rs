@@ -1,5 +1,6 @@
 //! Bodies of the users' HTTP API. An error's body is a [`crate::Problem`].
 
+pub mod advice;
 pub mod apply;
 pub mod drafts;
 pub mod import_pages;

@@ -3,6 +3,7 @@
 //! | Request | Body | Answer |
 //! |---|---|---|
 //! | `GET /api/v1/stages` | | a list of [`StageSummary`], from the catalog |
+//! | `GET /api/v1/stages/{stage}` | | [`StageDetail`], from the catalog |
 //! | `DELETE /api/v1/stages/{stage}` | a [revision](super::revisions) | [`StageSummary`], from the catalog |
 //! | `PUT /api/v1/switches/{run}` | [`SwitchRequest`], and a [reservation](super::reservations) | as for an apply, which it then counts as |
 
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use strum::Display;
 use utoipa::ToSchema;
 
-use crate::{Problem, StageName, TableName, UserName};
+use crate::{Problem, RunId, StageName, TableName, UserName};
 
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -28,6 +29,14 @@ pub struct StageSummary {
     pub user: UserName,
     /// By their names in production.
     pub tables: Vec<TableName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StageDetail {
+    #[serde(flatten)]
+    pub summary: StageSummary,
+    /// Its last.
+    pub apply: RunId,
 }
 
 /// The same ID with an equal body attaches to the switch. With another body it is refused.

@@ -75,6 +75,9 @@ pub struct TableDetail {
     /// Empty for a target.
     #[serde(default, skip_serializing_if = "Declarations::is_empty")]
     pub declared: Declarations,
+    /// The type of each column, as SQL names it.
+    #[serde(default)]
+    pub types: Vec<String>,
     /// Absent for an imported source.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub iceberg: Option<IcebergLocation>,

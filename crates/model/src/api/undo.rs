@@ -82,6 +82,24 @@ pub struct Fate {
     pub undone: Option<Undone>,
     /// Its bundles that are committed or superseded.
     pub settled: u64,
+    /// The run that it rolls back, or that it restores its table to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub undoing: Option<Undoing>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[schema(as = UndoneRun)]
+pub enum Undoing {
+    RollsBack(RunId),
+    RestoresTo(RunId),
+}
+
+impl Fate {
+    /// Of a run that the catalog has no record of.
+    pub fn unrecorded(table: TableName) -> Self {
+        Self { table: Some(table), undone: None, settled: 0, undoing: None }
+    }
 }
 
 /// Where a run can be finished or mended without replacing a newer run's rows.
@@ -107,6 +125,9 @@ pub struct Remains {
     /// It ends the checks that its table kept.
     #[serde(default)]
     pub drops_checks: bool,
+    /// One bundle's input decides which rows another gets, as in a running total.
+    #[serde(default)]
+    pub moves_rows: bool,
 }
 
 /// The version of a source that a run read.

@@ -16,7 +16,7 @@ use rebundle_model::api::receipts::{FINAL_HEADER, KEY_HEADER};
 use rebundle_model::api::repair::Repair;
 use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::tables::Written;
-use rebundle_model::api::undo::{Fate, fates_path};
+use rebundle_model::api::undo::{Fate, Remains, fates_path};
 use rebundle_model::catalog_link::RequestId;
 use rebundle_model::census::{Forecast, ForecastQuestion};
 use rebundle_model::chains::{ChainCheck, ChainQuestion};
@@ -219,6 +219,14 @@ impl Catalogs {
         caller: &HeaderMap,
     ) -> Result<BTreeMap<RunId, Fate>, Problem> {
         self.call(Method::GET, &fates_path(runs), caller).await
+    }
+
+    pub async fn remains(
+        &self,
+        run: &RunId,
+        caller: &HeaderMap,
+    ) -> Result<Option<Remains>, Problem> {
+        self.call(Method::GET, &format!("remains/{run}"), caller).await
     }
 
     /// For a submit that came without a sequence number.

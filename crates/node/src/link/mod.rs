@@ -48,6 +48,7 @@ pub const STAGES_PATH: &str = "/link/v1/stages";
 pub const TABLE_ENDS_PATH: &str = "/link/v1/table-ends";
 pub const SEATS_PATH: &str = "/link/v1/seats";
 pub const REFRESHES_PATH: &str = "/link/v1/refreshes";
+pub const SURVEYS_PATH: &str = "/link/v1/surveys";
 pub const AMENDMENTS_PATH: &str = "/link/v1/amendments";
 /// Where the scheduler accepts workers.
 pub const WORKER_PATH: &str = "/link/v1/worker";

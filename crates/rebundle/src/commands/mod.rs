@@ -1,5 +1,6 @@
 //! The users' commands. All but [`decode`], [`setup`] and [`tokens`] talk to a running cluster.
 
+mod advice;
 pub mod apply;
 pub mod cluster;
 pub mod declare;

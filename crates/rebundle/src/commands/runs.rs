@@ -14,7 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
 use super::follow::{self, FollowArgs, describe_counts, describe_errors, describe_progress};
-use super::refresh;
+use super::{advice, refresh};
 use crate::exit::Exit;
 use crate::global::Global;
 use crate::output::{self, note, number, or_dash, print, print_json, printable};
@@ -85,7 +85,16 @@ pub async fn status(global: &Global, args: StatusArgs) -> anyhow::Result<()> {
         return refresh::show(global, &client, &it).await;
     }
     let status = status.map_err(failed)?;
-    global.show(&with_fates(client, vec![status]).await[0], describe)
+    let has_stopped = matches!(status.state, RunState::Failed | RunState::Cancelled);
+    let mut steps = Vec::new();
+    if has_stopped && !global.json {
+        steps = advice::ask(&client, async |it| it.advice(&args.run).await)
+            .await
+            .unwrap_or_default()
+            .steps;
+    }
+    let shown = with_fates(client, vec![status]).await;
+    global.show(&shown[0], |it| describe(it) + &advice::describe("What to do", &steps))
 }
 
 const UNDONE_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);

@@ -47,6 +47,9 @@ pub struct RunArgs {
     namespace: Option<Arc<str>>,
     #[command(flatten)]
     table: TableOptions,
+    /// Use the ABI files that this run had, but for those that `--abi` gives anew
+    #[arg(long, value_name = "RUN")]
+    abis_of: Option<RunId>,
     /// Let the run lose nine tenths of the rows in its blocks, or more
     #[arg(long)]
     allow_shrink: bool,
@@ -247,7 +250,12 @@ pub fn distinct_params(given: Vec<(String, String)>) -> Result<BTreeMap<String, 
 pub async fn run(global: &Global, args: RunArgs) -> anyhow::Result<()> {
     let namespace = args.namespace.as_deref();
     let into = TableName::within(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE), &args.into)?;
-    let function = read_function(&args.file, &args.table.abi)?;
+    let mut function = read_function(&args.file, &args.table.abi)?;
+    if let Some(earlier) = &args.abis_of {
+        let mut abis = global.client()?.function(earlier).await?.function.abis;
+        abis.append(&mut function.abis);
+        function.abis = abis;
+    }
     let run = FunctionRun {
         evolve_schema: args.evolve_schema,
         allow_shrink: args.allow_shrink,

@@ -67,7 +67,13 @@ pub async fn list(global: &Global) -> anyhow::Result<()> {
 }
 
 pub async fn show(global: &Global, table: &TableName) -> anyhow::Result<()> {
-    global.show(&global.client()?.table(table).await?, describe)
+    let client = global.client()?;
+    let (detail, mut state) = (client.table(table).await?, None);
+    if !global.json && !detail.written.is_empty() {
+        state = super::advice::ask(&client, async |it| it.freshness(table).await).await.flatten();
+    }
+    let advice = state.map(|it| super::advice::describe(&format!("It is {}", it.state), &it.steps));
+    global.show(&detail, |it| describe(it) + &advice.unwrap_or_default())
 }
 
 pub async fn publish(global: &Global, args: PublishArgs) -> anyhow::Result<()> {

@@ -1,11 +1,13 @@
 //! The web page, in a real browser.
 
 mod advice;
+mod applying;
 mod hosts;
 mod outages;
 mod reading;
 mod refreshing;
 mod sessions;
+mod states;
 mod undoing;
 
 use std::sync::Arc;

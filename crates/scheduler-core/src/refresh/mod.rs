@@ -12,6 +12,7 @@
 mod apply_status;
 mod captured_names;
 mod flow;
+pub mod freshness;
 mod handover;
 mod origins;
 pub mod outcomes;
@@ -175,7 +176,7 @@ impl Refresh {
             true => self
                 .forget_functions()
                 // A stage takes production for fresh, whatever it is.
-                .chain(outcomes::save(&self.status).filter(|_| self.stage().is_none()))
+                .chain(outcomes::save(self).filter(|_| self.stage().is_none()))
                 .chain([Change::delete(unfinished), stored::put(ended, self)])
                 .collect(),
             false => vec![stored::put(unfinished, self)],
@@ -385,11 +386,7 @@ impl Refresh {
                 }
             };
             let (own, premise) = (&self.status.run, pass.remaking.premise);
-            let read =
-                pass.steps.iter().flat_map(|it| &it.tables).filter(|it| it.id != pass.target.id);
-            let read = Vec::from_iter(read.map(|it| (it.id, it.version)));
-            let recipe = Vec::from_iter(pass.steps.iter().map(|it| &it.run));
-            let subject = hash(&(recipe, read, premise.turn));
+            let subject = subject_of(&pass);
             let gave_way = |it: &&Begun| it.subject == subject && it.end == Some(PassEnd::GaveWay);
             let tries = self.runs.iter().filter(gave_way).count();
             let detail = hash(&(own, &subject, &pass.bundles, premise.rows, tries));
@@ -463,7 +460,7 @@ fn judge(
         |TablePlan { name: table, inputs, later, deferral, work, .. }| {
             let is_ready = |it| matches!(states[it], TableState::Fresh | TableState::Extended);
             let verdict = match inputs.iter().find(|it| states[*it] == TableState::Blocked) {
-                Some(input) => Err(Problem::conflict(format!("its source `{input}` is blocked"))),
+                Some(input) => Err(blocked_source(input)),
                 None if !inputs.iter().all(is_ready) => Ok(TableState::Waiting),
                 None => own(&table, deferral.as_ref(), work),
             };
@@ -479,6 +476,18 @@ fn judge(
         },
     );
     each.collect()
+}
+
+fn blocked_source(input: &TableName) -> Problem {
+    Problem::conflict(format!("its source `{input}` is blocked"))
+}
+
+/// Stands for its functions and their input, whatever its bundles.
+fn subject_of(pass: &Pass) -> String {
+    let read = pass.steps.iter().flat_map(|it| &it.tables).filter(|it| it.id != pass.target.id);
+    let read = Vec::from_iter(read.map(|it| (it.id, it.version)));
+    let recipe = Vec::from_iter(pass.steps.iter().map(|it| &it.run));
+    hash(&(recipe, read, pass.remaking.premise.turn))
 }
 
 fn count(table: &mut TableRefresh, runs: &[Begun]) {

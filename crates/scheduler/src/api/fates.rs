@@ -87,11 +87,10 @@ async fn fates(
         }
         let RunStatus { run, table, counts, diff, .. } = status?;
         if diff.is_some() {
-            fates.insert(run, Fate { table: Some(table), undone: None, settled: 0 });
+            fates.insert(run, Fate::unrecorded(table));
             continue;
         }
-        let fate =
-            fates.entry(run).or_insert(Fate { table: Some(table), undone: None, settled: 0 });
+        let fate = fates.entry(run).or_insert(Fate::unrecorded(table));
         if fate.settled < counts.committed + counts.superseded {
             let reason = "the catalog has gone back to a state that lacks commits of it".into();
             fate.undone = Some(Undone { reason, lost: true, unfinished_undo: None });

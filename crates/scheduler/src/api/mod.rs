@@ -5,6 +5,7 @@
 //! scheduler and that all it wrote before is durable, so a deposed one acknowledges nothing.
 //! Only [`health`] is spared the second.
 
+mod advice;
 mod applies;
 mod fates;
 mod health;
@@ -146,6 +147,7 @@ fn described_routes() -> OpenApiRouter<Arc<App>> {
         .merge(runs::routes())
         .merge(refreshes::routes())
         .merge(applies::routes())
+        .merge(advice::routes())
         .merge(fates::routes())
         .merge(nodes::routes())
         .routes(utoipa_axum::routes!(begin_session, end_session))

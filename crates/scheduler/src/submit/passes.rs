@@ -7,12 +7,12 @@ use rebundle_catalog_core::columns;
 use rebundle_model::checks::CopiedHashes;
 use rebundle_model::hash_keys::{HashQuestion, KeyedFunction, SharedHashes};
 use rebundle_model::plan::{Function, Language};
-use rebundle_model::refresh::{Amendment, Pass, PlanQuestion, RefreshPlan};
+use rebundle_model::refresh::{Amendment, Pass, PlanQuestion, RefreshPlan, Surveyed};
 use rebundle_model::schema::ColumnType;
 use rebundle_model::slot_link::{Check, Checked};
 use rebundle_model::table::{TablePin, WholeInput};
 use rebundle_model::{Problem, ProblemKind, RunId, UnixMillis, UserName, list_ranges};
-use rebundle_node::link::{AMENDMENTS_PATH, REFRESHES_PATH};
+use rebundle_node::link::{AMENDMENTS_PATH, REFRESHES_PATH, SURVEYS_PATH};
 use rebundle_node::{Turn, Turns, now};
 use rebundle_scheduler_core::refresh::{PreparedPass, Refresh};
 use rebundle_scheduler_core::{Submission, Submitted};
@@ -24,6 +24,10 @@ use super::{Submitter, checks};
 impl Submitter {
     pub async fn plan_refresh(&self, question: &PlanQuestion) -> Result<RefreshPlan, Problem> {
         self.targets.ask(REFRESHES_PATH, question).await
+    }
+
+    pub async fn survey_tables(&self, question: &PlanQuestion) -> Result<Vec<Surveyed>, Problem> {
+        self.targets.ask(SURVEYS_PATH, question).await
     }
 
     pub async fn amend(&self, amendment: &Amendment) -> Result<(), Problem> {

@@ -15,10 +15,11 @@ mod standing;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use rebundle_model::api::advice::HalfRewritten;
 use rebundle_model::api::lineage::Lineage;
 use rebundle_model::api::refresh::{RefreshRequest, StaleRange};
 use rebundle_model::api::undo::Stale;
-use rebundle_model::refresh::{PlanQuestion, RefreshPlan, TablePlan};
+use rebundle_model::refresh::{PlanQuestion, RefreshPlan, Surveyed, TablePlan};
 use rebundle_model::table::TablePin;
 use rebundle_model::{BlockRange, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis};
 
@@ -120,9 +121,21 @@ pub fn stale_bundles(records: &dyn Records, name: &TableName) -> Result<BundleSe
 
 /// Of every table that runs have written.
 pub fn lineage(records: &dyn Records, at: UnixMillis) -> Result<Vec<Lineage>> {
-    let tables = load::tables(records)?.into_iter().map(|it| it.name).collect();
-    let request = RefreshRequest { tables, ..RefreshRequest::default() };
-    let question = PlanQuestion { request, at, ..PlanQuestion::default() };
+    let lineage = |Surveyed { plan, sources, half_rewritten }| {
+        let TablePlan { name: table, stale, work, .. } = plan;
+        let left = half_rewritten.iter().flat_map(|it| it.bundles.ranges()).copied();
+        let (half_rewritten, blocked_by) = (BundleSet::covering(left).len(), work.err());
+        Lineage { table, sources, stale, half_rewritten, is_writable: true, blocked_by }
+    };
+    let all = survey(records, PlanQuestion { at, ..PlanQuestion::default() })?;
+    Ok(all.into_iter().map(lineage).collect())
+}
+
+/// Of the tables that the `question` names and their inputs, or if it names none, of all.
+pub fn survey(records: &dyn Records, mut question: PlanQuestion) -> Result<Vec<Surveyed>> {
+    if question.request.tables.is_empty() {
+        question.request.tables = load::tables(records)?.into_iter().map(|it| it.name).collect();
+    }
     let graph = Graph::load(records, &question)?;
     let sources = graph.nodes.iter().map(|node| {
         let names = node.inputs().chain(node.imports()).map(|it| it.name.clone());
@@ -130,12 +143,13 @@ pub fn lineage(records: &dyn Records, at: UnixMillis) -> Result<Vec<Lineage>> {
     });
     let sources = sources.collect_vec();
     let plans = plan_over(records, graph, &question)?.tables.into_iter().zip_eq(sources);
-    let lineage = |(TablePlan { name: table, stale, work, .. }, sources)| {
-        let stored = load::table(records, &table)?;
-        let left = half_rewritten::present(records, &stored, &History::load(records, stored.id)?)?;
-        let left = BundleSet::covering(left.iter().flat_map(|it| it.bundles.ranges()).copied());
-        let (half_rewritten, blocked_by) = (left.len(), work.err());
-        Ok(Lineage { table, sources, stale, half_rewritten, is_writable: true, blocked_by })
+    let surveyed = |(plan, sources): (TablePlan, _)| {
+        let stored = load::table(records, &plan.name)?;
+        let history = History::load(records, stored.id)?;
+        let left = half_rewritten::present(records, &stored, &history)?.into_iter();
+        let left = left
+            .map(|it| HalfRewritten { run: history.get(it.run).run.clone(), bundles: it.bundles });
+        Ok(Surveyed { plan, sources, half_rewritten: left.collect() })
     };
-    plans.map(lineage).collect()
+    plans.map(surveyed).collect()
 }

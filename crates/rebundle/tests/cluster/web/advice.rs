@@ -117,7 +117,8 @@ fn a_browser_advises_no_write_after_a_failed_diff() {
     cluster.run("run bug.sql --into t --id r --diff").exits(1);
     let browser = showing(&cluster, "r");
     browser.until_it_shows("It was a diff, so it has changed nothing");
-    browser.until_it_shows("would add 10 rows, and remove 10");
+    browser.until_it_shows("a diff that stopped, and has no result");
+    assert_eq!(browser.evaluate("document.body.innerText.includes('would add')"), false);
     assert!(browser.evaluate("document.querySelector('#advice pre')").is_null());
 }
 
@@ -148,6 +149,7 @@ fn a_browser_shows_the_check_that_a_diff_would_fail() {
     let browser = showing(&cluster, "r");
     browser.until_it_shows("would fail a check");
     browser.until_it_shows("n < 0");
+    browser.until_it_shows("would add 19 rows, and remove 19");
 }
 
 #[test]
@@ -161,4 +163,64 @@ fn a_browser_mends_a_first_run_with_the_blocks_that_its_source_has_yet_to_get() 
     cluster.import_numbers("late", 0..5);
     cluster.ok("refresh t");
     assert_eq!(cluster.numbers("t"), numbers(0..5, |n| n));
+}
+
+#[test]
+fn a_browser_and_status_give_the_same_command_for_a_run_whose_abi_files_are_elsewhere() {
+    let cluster = with_numbers("", 3);
+    cluster.write("token.sol", "interface Token { event Ping(uint8 n); }");
+    let function = |n| {
+        format!(
+            "select block_number, {n} as n from numbers \
+             where decode_event('token.Ping', X'00', null, null, null, X'00') is null"
+        )
+    };
+    cluster.write("bug.sql", function("n + 0 / (n - 15)"));
+    cluster.write("fix.sql", function("n"));
+    cluster.run("run bug.sql --into t --id r --abi token.sol").exits(1);
+    std::fs::remove_file(cluster.path("token.sol")).unwrap();
+    let (commands, status) = (advised(&showing(&cluster, "r")), cluster.ok("status r").stdout);
+    let printed = status.lines().filter_map(|it| it.strip_prefix("    rebundle "));
+    assert_eq!(Vec::from_iter(printed), commands);
+    cluster.ok(&commands[0].replace("FILE", "fix.sql"));
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+}
+
+#[test]
+fn a_browser_gives_new_blocks_the_fixed_function_wherever_the_first_run_failed() {
+    let cluster = with_numbers("", 5);
+    cluster.write("bug.sql", "select block_number, n + 0 / (n % 50 - 15) as n from numbers");
+    cluster.write("fix.sql", "select block_number, n from numbers");
+    for table in ["t", "u"] {
+        cluster.run(&format!("run bug.sql --into {table} --id {table}")).exits(1);
+    }
+    let browser = showing(&cluster, "t");
+    let first = until_it_advises(&browser, "--blocks 0:").remove(0);
+    cluster.ok(&first.replace("FILE", "fix.sql"));
+    browser.until_it_shows("Nothing remains");
+    assert!(browser.evaluate("document.querySelector('#advice pre')").is_null());
+
+    cluster.ok("run fix.sql --into u --blocks 1000:2000");
+    let browser = showing(&cluster, "u");
+    browser.until_it_shows("may still get its function");
+    cluster.ok("run fix.sql --into u");
+    cluster.import_numbers("numbers", 5..7);
+    cluster.ok("refresh t u");
+    for table in ["t", "u"] {
+        assert_eq!(cluster.numbers(table), numbers(0..7, |n| n));
+    }
+}
+
+#[test]
+fn a_browser_mends_a_running_total_whose_source_has_grown_and_keeps_its_dialect() {
+    let cluster = with_numbers("", 4);
+    let total = "select block_number, sum(n) over (order by block_number)";
+    cluster.write("bug.sql", format!("{total} + 0 / (n - 15) as n from numbers"));
+    cluster.write("fix.sql", format!("{total} as n from numbers"));
+    cluster.run("run bug.sql --into t --id r --dialect trino").exits(1);
+    cluster.import_numbers("numbers", 4..6);
+    let command = advised(&showing(&cluster, "r")).remove(0);
+    assert!(command.contains("--dialect trino"), "{command}");
+    cluster.ok(&command.replace("FILE", "fix.sql"));
+    assert_eq!(cluster.numbers("t"), numbers(0..6, |n| n * (n + 1) / 2));
 }

@@ -53,7 +53,7 @@ fn a_browser_shows_rows_before_and_after_a_refusal_to_shrink_and_a_rollback() {
 
     browser.click("a[href='#/runs']");
     browser.until_it_shows("20 rows before, 1 after");
-    browser.until_it_shows("puts earlier rows back");
+    browser.until_it_shows("puts earlier rows back: undoes meant");
     browser.click("a[href='#/runs/meant']");
     browser.until_it_shows("Undone: ");
     browser.click("a[href='#/tables/t']");

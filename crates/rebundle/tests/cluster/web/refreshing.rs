@@ -18,7 +18,7 @@ fn with_a_chain() -> Cluster {
 }
 
 #[track_caller]
-fn until_it_has(browser: &Browser, selector: &str, text: &str) {
+pub fn until_it_has(browser: &Browser, selector: &str, text: &str) {
     browser.until(&format!("document.querySelector({selector:?})?.innerText.includes({text:?})"));
 }
 
