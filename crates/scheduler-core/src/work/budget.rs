@@ -5,12 +5,14 @@
 //! share besides. Without reports of a delay there is no limit, and nothing here is stored.
 
 use std::collections::BTreeMap;
+use std::ops::Add;
 
-use rebundle_model::worker_link::StoreDelay;
+use rebundle_model::worker_link::Transfers;
 use rebundle_model::{TaskId, Tick};
 
 use super::fleet::Task;
-use super::window::{LEAST_BYTES, Measure, Window};
+use super::round::Measure;
+use super::window::{Held, LEAST_BYTES, Window};
 use crate::Scheduler;
 use crate::run::Run;
 
@@ -21,8 +23,8 @@ const SMALL_PART: f64 = 0.25;
 const LEAST_SMALL_BYTES: f64 = 2.0 * LEAST_BYTES;
 /// A task that mostly computes is not charged after this long. A shorter one will upload too soon.
 const LONG_MS: u64 = 2000;
-/// One reads, one computes and one uploads. With fewer, the store would be idle at times.
-const LEAST_TASKS: u64 = 3;
+/// Beside the window of a scan that holds this part of all that is under way, the store needs none.
+const MOST_PART: f64 = 0.75;
 const MAX_BACKUPS: usize = 256;
 
 #[derive(Default)]
@@ -37,8 +39,7 @@ pub(super) struct Budget {
 #[derive(Default)]
 struct Flow {
     window: Window,
-    held: u64,
-    tasks: u64,
+    held: Held,
     backups: usize,
     /// How many there may be in a queue, beyond one. It grows while they win.
     more_backups: usize,
@@ -55,13 +56,11 @@ struct Load {
 
 impl Flow {
     fn is_far_over(&self) -> bool {
-        self.window.is_draining()
-            && self.window.bytes().is_some_and(|bytes| self.held as f64 > 1.25 * bytes)
+        self.window.is_far_under(self.held)
     }
 
     fn has_room(&self) -> bool {
-        self.tasks < LEAST_TASKS
-            || self.window.bytes().is_none_or(|bytes| (self.held as f64) < bytes)
+        self.window.has_room(self.held)
     }
 }
 
@@ -75,9 +74,9 @@ impl Budget {
             change(&mut self.small_held);
         }
         for flow in [&mut self.store, self.scans.entry(load.scan).or_default()] {
-            change(&mut flow.held);
-            flow.tasks = if counts { flow.tasks + 1 } else { flow.tasks - 1 };
-            flow.window.note_room(now, flow.has_room());
+            change(&mut flow.held.bytes);
+            flow.held.tasks = if counts { flow.held.tasks + 1 } else { flow.held.tasks - 1 };
+            flow.window.note_held(now, flow.held);
         }
     }
 
@@ -87,10 +86,10 @@ impl Budget {
         }
     }
 
-    /// The scan of a task that waits for a store which has a queue.
-    fn queue_of(&self, id: TaskId) -> Option<&Flow> {
+    /// The scan of a task that waits for a slow store.
+    fn queue_of(&self, id: TaskId, now: Tick) -> Option<&Flow> {
         let scan = self.scans.get(&self.tasks.get(&id).filter(|load| load.counts)?.scan)?;
-        scan.window.bytes().or(self.store.window.bytes()).map(|_| scan)
+        (scan.window.is_slow(now) || self.store.window.is_slow(now)).then_some(scan)
     }
 
     pub fn remove(&mut self, id: TaskId, task: &Task, now: Tick) {
@@ -103,13 +102,16 @@ impl Budget {
     }
 
     fn has_room(&self, scan: u64, is_small: bool) -> bool {
+        if is_small && (self.small_held as f64) < LEAST_SMALL_BYTES {
+            return true;
+        }
         let own = self.scans.get(&scan);
         let Some(window) = self.store.window.bytes().filter(|_| !self.store.has_room()) else {
             return own.is_none_or(Flow::has_room);
         };
-        let small_share = (window * SMALL_PART).max(LEAST_SMALL_BYTES);
+        let small_share = window * SMALL_PART;
         // One scan whose tasks are stuck keeps only half of the window from the others.
-        let against_others = |flow: &Flow| (flow.held as f64).min(window / 2.0);
+        let against_others = |flow: &Flow| (flow.held.bytes as f64).min(window / 2.0);
         own.is_none_or(Flow::has_room)
             && (is_small && (self.small_held as f64) < small_share
                 || own.map_or(0.0, against_others) < window / 2.0
@@ -124,7 +126,9 @@ impl Scheduler {
 
     /// The input that may be under way, if the store is the limit.
     pub fn store_window_bytes(&self) -> Option<f64> {
-        self.fleet.budget.store.window.bytes()
+        let Budget { store, scans, .. } = &self.fleet.budget;
+        let of_scans = || scans.values().filter_map(|it| it.window.bytes()).reduce(f64::add);
+        store.window.bytes().or_else(of_scans)
     }
 
     pub(super) fn charge(&mut self, id: TaskId) {
@@ -138,16 +142,19 @@ impl Scheduler {
         budget.count(id, true, self.now.tick);
     }
 
-    pub(super) fn on_store_delay(&mut self, task: TaskId, delay: StoreDelay) {
+    pub(super) fn on_transfers(&mut self, task: TaskId, transfers: &Transfers) {
         // The stragglers of a run that is ending must not slow the start of the next one.
         let is_wanted = self.active.iter().any(|id| self.scans.needed_by(&self.runs[id]) > 0);
         let Budget { store, scans, tasks, .. } = &mut self.fleet.budget;
-        let scan = tasks.get(&task).and_then(|load| scans.get_mut(&load.scan));
-        for (flow, measure) in
-            [(scan, Measure::Mean), (is_wanted.then_some(store), Measure::Median)]
-        {
-            let Some(flow) = flow else { continue };
-            flow.window.note(self.now.tick, delay, flow.held as f64, measure);
+        if let Some(scan) = tasks.get(&task).and_then(|load| scans.get_mut(&load.scan)) {
+            scan.window.note(self.now.tick, transfers, scan.held, Measure::Mean);
+        }
+        // Two windows on the same transfers would spoil each other's trials.
+        let is_most = |scan: &Flow| scan.held.bytes as f64 >= MOST_PART * store.held.bytes as f64;
+        if scans.values().any(|scan| scan.window.bytes().is_some() && is_most(scan)) {
+            store.window.forget(self.now.tick);
+        } else if is_wanted {
+            store.window.note(self.now.tick, transfers, store.held, Measure::Median);
         }
     }
 
@@ -160,7 +167,10 @@ impl Scheduler {
             fleet.budget.count(*id, !computes && !fleet.workers[&task.worker].silent, now);
         }
         let seats = || self.active.iter().filter_map(|id| self.runs[id].seat);
-        fleet.budget.scans.retain(|id, flow| flow.held > 0 || seats().any(|it| it.group == *id));
+        fleet
+            .budget
+            .scans
+            .retain(|id, flow| flow.held.bytes > 0 || seats().any(|it| it.group == *id));
     }
 
     /// Otherwise a window that has just closed would wait for two tasks on every slot.
@@ -180,12 +190,13 @@ impl Scheduler {
     /// Whether a half of it could start now, and would not only wait beside it.
     pub(super) fn store_bears_a_split(&self, id: TaskId) -> bool {
         let budget = &self.fleet.budget;
-        budget.queue_of(id).is_none()
+        budget.queue_of(id, self.now.tick).is_none()
             && budget.tasks.get(&id).is_none_or(|load| budget.has_room(load.scan, load.is_small))
     }
 
     /// The fault may be its worker's, so one task in a queue is backed up, and more while that gains.
     pub(super) fn store_bears_a_backup(&self, id: TaskId) -> bool {
-        self.fleet.budget.queue_of(id).is_none_or(|scan| scan.backups <= scan.more_backups)
+        let queue = self.fleet.budget.queue_of(id, self.now.tick);
+        queue.is_none_or(|scan| scan.backups <= scan.more_backups)
     }
 }
