@@ -29,7 +29,7 @@ fn queue(world: &mut World, slow: &Range<u64>) {
     let delay_ms = move |bundle| if slow.contains(&bundle) { ms } else { 10 };
     let delay = delay_ms.clone();
     world.functions.store_delay_ms = Box::new(move |bundle| Some(delay(bundle)));
-    world.functions.lead_in_ms = Box::new(move |bundle| 500 + 3 * delay_ms(bundle));
+    world.functions.lead_in_ms = Box::new(move |bundle| (3 * delay_ms(bundle)).max(530));
     world.pass(100);
 }
 
@@ -67,7 +67,8 @@ fn a_saturated_store_keeps_a_short_queue_and_a_small_run_passes_it() {
     while world.status("large").counts.committed < 600 {
         queue(&mut world, &all);
     }
-    assert!(world.count(Rare::Split) == 0 && world.count(Rare::Backup) <= 1);
+    let (splits, backups) = (world.count(Rare::Split), world.count(Rare::Backup));
+    assert!(splits == 0 && backups <= 1, "{splits}, {backups}");
 }
 
 #[test]
@@ -106,4 +107,22 @@ fn a_stall_at_the_end_of_one_run_does_not_slow_the_next() {
     world.finish("stalls");
     world.submit(Ask::new("next").only(6..1000));
     assert!(world.until(|world| under_way(world, &(6..1000)) >= 64) < 500);
+}
+
+#[test]
+fn a_store_whose_connections_are_each_slow_gets_every_slot() {
+    let mut world = world(5000);
+    let ms = |bundle| [2000, 10, 400, 100, 4000][bundle as usize % 5];
+    world.functions.transfer_bytes = Box::new(move |bundle| 1000 * ms(bundle));
+    world.functions.store_delay_ms = Box::new(|_| Some(10));
+    world.functions.lead_in_ms = Box::new(move |bundle| 500 + ms(bundle));
+    for (run, bundles, settles_ms) in [("first", 0..3000, 500), ("next", 3000..5000, 500)] {
+        world.submit(Ask::new(run).only(bundles.clone()));
+        world.pass(settles_ms);
+        for _ in 0..200 {
+            assert!(under_way(&world, &bundles) >= 60, "{run}: {}", under_way(&world, &bundles));
+            world.pass(100);
+        }
+        world.finish(run);
+    }
 }
