@@ -63,9 +63,11 @@ fn a_page_is_written_once_for_all_the_steps_during_one_write() {
         let config = Config { max_active: 40, pages_worth_gathering, ..Config::default() };
         let mut world = World::new(config, 2, 4, vec![100; 200]);
         world.functions.gives_rows = Box::new(|_| false);
-        world.write_ms = 1000;
+        world.write_ms = 75;
         let runs = Vec::from_iter((0..40).map(|it| format!("run-{it}")));
-        runs.iter().for_each(|run| _ = world.submit(Ask::new(run)));
+        let submits = Vec::from_iter(runs.iter().map(|run| world.prepare(&Ask::new(run))));
+        submits.into_iter().for_each(|submit| _ = world.call(submit));
+        world.pass(1000);
         runs.iter().for_each(|run| _ = world.finish(run));
         world.records_written
     };
