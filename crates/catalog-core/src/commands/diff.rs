@@ -9,6 +9,7 @@ use rebundle_model::{Problem, RunSeq};
 
 use crate::commands::{evolution, removal, reservations, runs, unchanged};
 use crate::guards::{columns, overwrites};
+use crate::lineage::run_input::RunInput;
 use crate::lineage::{arms, asks};
 use crate::state::load;
 use crate::state::txn::Txn;
@@ -43,8 +44,9 @@ pub(crate) fn open(
             columns =
                 evolution::fit(txn, &mut it, &columns, left_null, block_column, *evolve_schema)?;
             rows_before = overwrites::rows(txn, &it, &request.bundles, RunSeq(u64::MAX))?;
+            let ends = &Default::default();
             let (_, is_at_tip) =
-                asks::edges(txn, (sources, &[]), (&request.bundles, &Default::default()))?;
+                asks::edges(&RunInput::of(txn, [sources, &[]], &request.bundles, ends)?)?;
             if is_at_tip {
                 let gone = arms::gone_after(txn, &it, &request.bundles)?;
                 orphaned = removal::count(txn, &it, &gone.intersection(asked))?;

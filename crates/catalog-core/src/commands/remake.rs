@@ -302,7 +302,7 @@ fn outdated(
     recipe: &Recipe,
     remake: &Remake,
 ) -> Result<BundleSet> {
-    let (mut sources, mut found) = (Sources::at(records, BTreeMap::new()), BundleSet::default());
+    let (mut sources, mut found) = (Sources::new(records), BundleSet::default());
     let is_apart = |input: &&Input| {
         let mut read = remake.steps.iter().flat_map(|it| it.1.tables());
         input.id != run.opened.table && read.all(|it| it.id != input.id)

@@ -10,29 +10,28 @@ use rebundle_model::chains::Clearance;
 use rebundle_model::flow::Flow;
 use rebundle_model::schema::Column;
 use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{BundleSet, Problem, RunId, RunSeq, TableId, TableName, size};
+use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, size};
 
-use crate::commands::undo::Plan;
+use crate::commands::undo::{self, Plan};
 use crate::commands::{
     collect, diff, evolution, recheck, remake, removal, repair, reservations, stages, unchanged,
-    undo,
 };
-use crate::guards::erasure;
-use crate::guards::redo::Newcomer;
-use crate::guards::{chains, checks, columns, overwrites, redo, redo_sources, revisions, shrink};
+use crate::guards::redo::{self, Newcomer};
+use crate::guards::{
+    chains, checks, columns, erasure, overwrites, redo_sources, revisions, shrink,
+};
 use crate::lineage::ends::unread;
+use crate::lineage::pinned::Pinned;
+use crate::lineage::run_input::RunInput;
 use crate::lineage::whole::unwritten::versions::left_behind;
 use crate::lineage::whole::{self, unwritten};
-use crate::lineage::{
-    arms, asks, bases, coverage, drift, ingredients, inputs, provenance, retracted,
-};
+use crate::lineage::{arms, asks, bases, drift, ingredients, inputs};
 use crate::state::marks::Input;
 use crate::state::records::{
     Area, Diffing, FinishedRun, Guard, Progress, Run, Schema, Table, TableKind, Target, Totals, Use,
 };
 use crate::state::remakes::Terms;
 use crate::state::store::Typed;
-use crate::state::summaries::every_bundle;
 use crate::state::txn::Txn;
 use crate::state::writers::{Act, Application, Recipe, Writer};
 use crate::state::{keys, load};
@@ -156,7 +155,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 Some(redo) => redo_sources::input(txn, redo, other_digests, pin, request),
                 None => inputs::input(txn, pin, request),
             };
-            let (mut inputs, mut whole) = (Vec::new(), Vec::new());
+            let (mut inputs, mut whole, bundles) = (Vec::new(), Vec::new(), &request.bundles);
             for source in sources {
                 check_pin(txn, source, false)?;
                 let span = ends.spans.get(&source.id).copied();
@@ -171,7 +170,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 }
                 whole.push(input(
                     pin,
-                    &Open { bundles: whole::bundles(txn, pin)?, ..request.clone() },
+                    &Open { bundles: whole::bundles(&Pinned::of(txn, pin)?)?, ..request.clone() },
                 )?);
                 pins.insert(pin.id, pin.version);
             }
@@ -180,26 +179,15 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             let origin =
                 redo.map(|it| redo::origin(txn, it, request, existing.as_ref(), is_update));
             let redo_of = origin.transpose()?.flatten();
-            let (edges, is_at_tip) =
-                asks::edges(txn, (sources, whole_pins), (&request.bundles, ends))?;
-            let ended = existing.as_ref().filter(|_| is_at_tip);
-            let gone = ended.map(|it| arms::gone_after(txn, it, &request.bundles));
-            let asked = asks::of(txn, mandate.as_deref(), redo)?;
-            let is_at_former_tip = existing
-                .as_ref()
-                .filter(|_| !is_at_tip)
-                .map(|it| asks::is_at_former_tip(txn, it, asked.as_ref(), &request.bundles));
-            let stops_short = ended.map(|it| {
-                asks::stops_short(txn, it, (asked.as_ref(), is_update), &request.bundles)
-            });
+            let read = RunInput::of(txn, [sources, whole_pins], bundles, ends)?;
+            let (edges, is_at_tip) = asks::edges(&read)?;
             let is_filter = |name: &TableName| {
                 flow.iter()
                     .flat_map(|it| &it.proof)
                     .any(|it| it.filters.contains(&name.to_string()))
             };
             let filters = whole.iter().map(|it| it.name.clone()).filter(is_filter).collect();
-            let plan = (flow.as_deref(), &**block_column);
-            let drifts = drift::of_run(txn, [sources, whole_pins], &request.bundles, plan)?;
+            let drifts = drift::of_run(&read, flow.as_deref(), block_column)?;
             let mut recipe = Recipe {
                 digest: request.digest.clone(),
                 is_update,
@@ -212,23 +200,21 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 is_repair: false,
                 meaning: *meaning,
                 per_bundle: Some(*per_bundle),
-                asked,
+                asked: asks::of(txn, mandate.as_deref(), redo)?,
                 may_read_clock: None,
                 edges: Some(edges),
                 is_at_tip,
-                is_at_former_tip: is_at_former_tip.transpose()?.unwrap_or_default(),
-                stops_short: stops_short.transpose()?.unwrap_or_default(),
-                left_behind: BundleSet::default(),
-                unwritten_input: unwritten::of_sources(txn, sources)?,
+                unwritten_input: unwritten::of_sources(&read)?,
                 drift: flow.as_ref().map(|it| it.drift(block_column)).unwrap_or_default(),
                 filters,
-                gone: gone.transpose()?.unwrap_or_default(),
-                builds_on: remake::read_by(txn, sources, existing.as_ref(), &request.bundles)?,
+                builds_on: remake::read_by(txn, sources, existing.as_ref(), bundles)?,
+                ..Recipe::default()
             };
             let table = match existing {
                 Some(mut table) => {
-                    recipe.left_behind =
-                        left_behind(txn, &table, (&recipe, drifts.as_ref()), &request.bundles)?;
+                    let target = &Pinned::now(txn, &table);
+                    asks::note_end(target, &mut recipe, bundles)?;
+                    recipe.left_behind = left_behind(target, (&recipe, drifts.as_ref()), bundles)?;
                     written = Some(evolution::fit(
                         txn,
                         &mut table,
@@ -264,31 +250,25 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 }
                 None => create_target(txn, request, *new_table, columns, block_column),
             };
-            let read: Vec<_> = sources.iter().map(|it| (it.id, it.version)).collect();
-            let holes = coverage::of_run(txn, &read, &request.bundles, ends)?;
-            txn.put(keys::run_holes(&request.run), &holes);
-            let mut behind = provenance::of_run(txn, &read, table.id, &request.bundles)?;
-            unread::record(txn, &read, (ends, &request.bundles), &mut behind)?;
+            let read = &RunInput::of(txn, [sources, whole_pins], bundles, ends)?;
+            let (target, holes) = (&Pinned::now(txn, &table), read.holes()?);
+            let mut behind = read.provenance(table.id)?;
+            unread::record(read, &mut behind)?;
             if ends.kept_until.is_some() {
-                behind.voids.extend(&arms::beyond(txn, table.id, &read)?.voids);
+                behind.voids.extend(&arms::beyond(txn, table.id, &read.sources)?.voids);
             }
-            // A table without blocks has no source that is read by the bundle.
-            let shown = if sources.is_empty() { &every_bundle() } else { &request.bundles };
-            whole::add_imports(txn, whole_pins, shown, &mut behind.whole)?;
-            whole::add_spanned(txn, whole_pins.iter().map(|it| (it.id, it.version)), &mut behind)?;
+            whole::record(read, &mut behind)?;
             behind.chains = Clearance::changes(clearance.as_ref());
-            whole::add_sizes(txn, whole_pins, &mut behind.sizes)?;
-            erasure::open(txn, &table, (request, &recipe, &holes), &mut behind)?;
+            erasure::open(target, (request, read), holes.clone(), &mut behind)?;
             let (planned, has_blocks) = (flow.as_deref(), !sources.is_empty());
             let flow = Flow::or_unknown(planned.filter(|_| has_blocks), columns, sources.len());
-            behind.only_grows = retracted::only_grows(txn, [sources, whole_pins], planned)?;
-            let bundles = &request.bundles;
-            let run = bases::Planned { sources: &read, target: &table, flow: &flow, bundles };
-            bases::record(txn, &run, &mut behind)?;
+            behind.only_grows = read.only_grows(planned)?;
+            bases::record(read, &table, &flow, &mut behind)?;
             if let Some(cleared) = clearance.as_ref().filter(|it| !it.changes.is_allowed) {
-                chains::refuse_if_outdated(txn, cleared, &table, &behind, &request.bundles)?;
+                chains::refuse_if_outdated(target, cleared, &behind, bundles)?;
             }
             behind.proven = drifts;
+            txn.put(keys::run_holes(&request.run), &holes);
             txn.put(keys::provenance(&request.run), &behind);
             ingredients::record(txn, request, &recipe)?;
             (table, Act::Function(recipe), None, None)

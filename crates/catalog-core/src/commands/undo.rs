@@ -22,6 +22,7 @@ use crate::guards::checks;
 use crate::guards::overwrites::BUNDLES_PER_SCAN;
 use crate::lineage::half_rewritten;
 use crate::lineage::history::History;
+use crate::lineage::pinned::Pinned;
 use crate::lineage::reach;
 use crate::state::long_reads::long_read;
 use crate::state::records::{Content, Held, Jobs, Progress, Run, Table};
@@ -160,9 +161,8 @@ impl Plan {
         if let Obstacle::Update(update) = &first
             && history.age(load::run(records, update)?.opened.seq) <= history.age(self.subject.1)
         {
-            let (table, history) = (&self.table, &History::load(records, self.table.id)?);
-            let bases = &history.bases_at(records, table, table.version, &bundles)?;
-            half_rewritten::refuse_while_half_repaired(records, history, table, bases, |_| false)?;
+            let rows = Pinned::now(records, &self.table).rows(&bundles)?;
+            half_rewritten::refuse_while_half_repaired(&rows, |_| false)?;
         }
         let (cause, way_on) = first.explain(&bundles.as_options());
         let (cannot, blocks) = (&self.cannot, list_ranges(bundles.ranges()));

@@ -7,12 +7,12 @@ use rebundle_model::checks::{Checks, uncheckable};
 use rebundle_model::flow::Drift;
 use rebundle_model::refresh::Ask;
 
-use crate::lineage::applied;
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
+use crate::lineage::rows::Rows;
+use crate::state::load;
 use crate::state::records::{InheritedChecks, Table, TableKind};
 use crate::state::writers::Recipe;
-use crate::state::{load, summaries};
 use crate::{Records, Result};
 
 pub fn kept(records: &dyn Records, table: &Table) -> Result<Checks> {
@@ -71,9 +71,7 @@ fn last_drop(done: &Askers) -> Option<RunSeq> {
 /// Refuses `checks` that every later refresh of a `table` would be refused for.
 pub fn refuse_keys_of_totals(records: &dyn Records, table: &Table, checks: &Checks) -> Result<()> {
     let Some(key) = checks.hash_keys(&table.block_column).next() else { return Ok(()) };
-    let history = History::load(records, table.id)?;
-    let made =
-        applied::of(records, &history, &history.bases(&summaries::current(records, table)?))?;
+    let made = Rows::present(records, table)?.applied()?;
     let is_total =
         |it: &Recipe| can_move_rows(it) && matches!(it.drift, Drift::Falls | Drift::Moves);
     if made.iter().any(|it| is_total(&it.recipe)) && !kept(records, table)?.unique.contains(key) {

@@ -5,9 +5,9 @@ use std::slice;
 
 use rebundle_model::{BundleSet, RunSeq, TableName};
 
-use crate::lineage::ancestry::Runs;
+use crate::lineage::ancestry::{self, Runs};
 use crate::lineage::history::History;
-use crate::lineage::{ancestry, copies, makers};
+use crate::lineage::{copies, makers};
 use crate::state::ancestry::{Ancestry, unite};
 use crate::state::keys;
 use crate::state::marks::Input;

@@ -9,15 +9,17 @@ use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::Open;
 use rebundle_model::{Problem, RunId, RunSeq, TableName, list_ranges};
 
-use crate::lineage::half_rewritten::Leftover;
+use crate::lineage::half_rewritten::{self, Leftover};
 use crate::lineage::history::{Bases, History};
 use crate::lineage::likeness::Likeness;
-use crate::lineage::{half_rewritten, reach};
-use crate::state::marks::Input;
+use crate::lineage::pinned::Pinned;
+use crate::lineage::reach;
+use crate::lineage::rows::Rows;
+use crate::state::marks::{self, Input};
 use crate::state::records::{Run, Table};
 use crate::state::store::Typed;
 use crate::state::writers::{Recipe, Writer, hashes, is_one_build, is_one_function};
-use crate::state::{keys, load, marks};
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 pub(crate) const ANOTHER_RUN: &str =
@@ -53,14 +55,10 @@ pub(crate) fn digests(
 
 pub(crate) fn redone(records: &dyn Records, Redo { run: id, .. }: &Redo) -> Result<Run> {
     let run = load::run(records, id)?;
-    if run.rolls_back.is_some()
-        || run.repairs.is_some()
-        || run.remakes.is_some()
-        || run.diff.is_some()
-    {
-        return Err(
-            Problem::invalid(format!("run `{id}` has no function to redo")).hint(ANOTHER_RUN)
-        );
+    let (is_undo, is_diff) = (run.rolls_back.is_some(), run.diff.is_some());
+    if is_undo || is_diff || run.repairs.is_some() || run.remakes.is_some() {
+        let problem = Problem::invalid(format!("run `{id}` has no function to redo"));
+        return Err(problem.hint(ANOTHER_RUN));
     }
     Ok(run)
 }
@@ -103,8 +101,7 @@ fn refuse_to_copy_twice(
     let Some(table) = table.filter(|it| origin.builds_on_target() && it.retired.is_none()) else {
         return Ok(());
     };
-    let history = History::load(records, table.id)?;
-    let bases = history.bases_at(records, &table, table.version, &redo.bundles)?;
+    let Rows { history, bases, .. } = Pinned::now(records, &table).rows(&redo.bundles)?;
     let is_own = |run: &RunSeq| history.have_one_origin(*run, origin.opened.seq);
     let twice = bases.bundles(&redo.bundles, |basis| basis.iter().any(is_own));
     if twice.is_empty() {
@@ -132,24 +129,20 @@ impl Newcomer<'_> {
     pub fn check(&self) -> Result<()> {
         let Self { records, table, request, recipe, .. } = *self;
         self.refuse_behind_a_redo()?;
-        half_rewritten::refuse_to_leave_behind(records, table, recipe, &request.bundles)?;
+        let table = &Pinned::now(records, table);
+        half_rewritten::refuse_to_leave_behind(table, recipe, &request.bundles)?;
         if !recipe.is_update && self.redo.is_none() {
             return Ok(());
         }
-        let history = &History::load(records, table.id)?;
-        let bases = &history.bases_at(records, table, table.version, &request.bundles)?;
-        if let Some(redo) = self.redo {
-            // Runs of all tables are in one order.
-            let origin = load::run(records, &redo.run)?.opened.seq;
-            // An update keeps the rows of other runs, and fails where it crosses one.
-            if !recipe.is_update {
-                self.spare_unfinished(history, bases, origin)?;
-                if redo.spare_newer {
-                    self.spare_newer(history, bases, origin)?;
-                }
-            }
-        }
-        if recipe.is_update { self.check_update(history, bases) } else { Ok(()) }
+        let rows @ Rows { history, bases, .. } = &table.rows(&request.bundles)?;
+        // An update keeps the rows of other runs, and fails where it crosses one.
+        let Some(redo) = self.redo.filter(|_| !recipe.is_update) else {
+            return self.check_update(rows);
+        };
+        // Runs of all tables are in one order.
+        let origin = load::run(records, &redo.run)?.opened.seq;
+        self.spare_unfinished(history, bases, origin)?;
+        if redo.spare_newer { self.spare_newer(history, bases, origin) } else { Ok(()) }
     }
 
     /// A redo that was sent later may have been accepted while this run was being checked. It could
@@ -237,9 +230,13 @@ impl Newcomer<'_> {
         .hint("leave those `--blocks` out, or to replace them, name them without `--spare-newer`"))
     }
 
-    fn check_update(&self, history: &History, bases: &Bases) -> Result<()> {
-        let Self { records, table, recipe, .. } = *self;
-        self.refuse_while_half_repaired(history, bases)?;
+    fn check_update(&self, rows @ Rows { history, bases, .. }: &Rows) -> Result<()> {
+        let Self { records, table, recipe, request, .. } = *self;
+        // A repair may have taken the rows back to before an update, and any other would hide that they lack it.
+        let is_alike = self.alike(history, is_one_function)?;
+        let is_its_rest =
+            |it: &Leftover| is_alike(it.run) && request.bundles.difference(&it.bundles).is_empty();
+        half_rewritten::refuse_while_half_repaired(rows, is_its_rest)?;
         let mut updates = bases.by_run();
         updates.retain(|run, _| history.recipe(*run).is_update);
         // A repair that is done may stand in for an update that is not.
@@ -280,8 +277,13 @@ impl Newcomer<'_> {
                 ))
                 .hint(hint));
             }
-            if has_stopped {
-                self.refuse_while_unfinished(history, run)?;
+            // A mended function has another digest, so nothing may build on a part of an update.
+            if has_stopped
+                && let Some(own) = half_rewritten::leftovers(&rows.others(&run.bundles)?)?
+                    .iter()
+                    .find(|it| it.run == *seq)
+            {
+                return Err(own.refusal(history, &table.name));
             }
         }
         Ok(())
@@ -339,24 +341,5 @@ impl Newcomer<'_> {
                         && own.inputs.iter().map(names).eq(other.inputs.iter().map(names)));
             has_its_text && !likeness.differ(own, other)
         })
-    }
-
-    /// A repair has taken the rows back to before an update, and any other would hide that they lack it.
-    fn refuse_while_half_repaired(&self, history: &History, bases: &Bases) -> Result<()> {
-        let Self { records, table, .. } = *self;
-        let is_alike = self.alike(history, is_one_function)?;
-        let is_its_rest = |it: &Leftover| {
-            is_alike(it.run) && self.request.bundles.difference(&it.bundles).is_empty()
-        };
-        half_rewritten::refuse_while_half_repaired(records, history, table, bases, is_its_rest)
-    }
-
-    /// A mended function has another digest, so nothing may build on a part of an update.
-    fn refuse_while_unfinished(&self, history: &History, update: &Run) -> Result<()> {
-        let Self { records, table, .. } = *self;
-        let bases = history.bases_at(records, table, table.version, &update.bundles)?;
-        let leftovers = half_rewritten::leftovers(records, history, &bases, table.version)?;
-        let own = leftovers.iter().find(|it| it.run == update.opened.seq);
-        own.map_or(Ok(()), |it| Err(it.refusal(history, &table.name)))
     }
 }

@@ -8,10 +8,10 @@
 use rebundle_model::api::revisions::ERA;
 
 use crate::Result;
-use crate::state::keys::Key;
+use crate::state::keys::{self, Key};
+use crate::state::load;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::state::{keys, load};
 
 /// Makes every edit of `subject` that is already on its way too late.
 pub fn raise(txn: &mut Txn, subject: Key<u64>) -> Result<()> {

@@ -1,28 +1,17 @@
 //! Follows a table's history to the [`Ancestry`] of its rows, and to the runs behind them.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::{BundleSet, RunSeq};
 
 use crate::lineage::applied::{self, Applied};
+use crate::lineage::cache::Cache;
 use crate::lineage::history::{Bases, History};
 use crate::state::ancestry::{Ancestry, unite};
 use crate::state::marks::Input;
-use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::{keys, summaries};
 use crate::{Records, Result};
-
-/// Of a table's present rows.
-pub(crate) fn of(records: &dyn Records, table: &Table) -> Result<Ancestry> {
-    if matches!(table.kind, TableKind::Imported(_)) {
-        return Ok(Ancestry::default());
-    }
-    let history = History::load(records, table.id)?;
-    let held = summaries::current(records, table)?;
-    behind(records, &history, &history.bases(&held))
-}
 
 /// Of the rows with these `bases`. An update's own table is followed through the basis.
 pub(crate) fn behind(records: &dyn Records, history: &History, bases: &Bases) -> Result<Ancestry> {
@@ -54,15 +43,12 @@ pub(crate) fn of_whole_tables(
     ancestry: &Ancestry,
     bundles: &BundleSet,
 ) -> Result<Vec<Ancestry>> {
-    let (mut found, mut seen, mut histories) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
+    let (mut found, mut seen, histories) = (Vec::new(), BTreeSet::new(), Cache::default());
     let mut pending = vec![(ancestry.clone(), bundles.clone())];
     while let Some((ancestry, bundles)) = pending.pop() {
         for (table, ..) in ancestry.tables() {
-            let history = match histories.entry(table) {
-                Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(place) => place.insert(History::load(records, table)?),
-            };
-            let (_, whole) = trace(records, history, ancestry.runs_of(table, &bundles))?;
+            let history = histories.get(&table, || History::load(records, table))?;
+            let (_, whole) = trace(records, &history, ancestry.runs_of(table, &bundles))?;
             for input in whole.into_iter().filter(|it| seen.insert((it.id, it.version))) {
                 pending.push((input.ancestry.clone(), summaries::every_bundle()));
                 found.push(input.ancestry);

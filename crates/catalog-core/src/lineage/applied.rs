@@ -3,23 +3,40 @@
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis};
 
 use crate::lineage::history::{Bases, History};
-use crate::state::records::{Table, TableKind};
+use crate::state::keys;
 use crate::state::remakes::Remake;
 use crate::state::store::Typed;
-use crate::state::writers::Recipe;
-use crate::state::{keys, summaries};
+use crate::state::summaries::every_bundle;
+use crate::state::writers::{Recipe, Writer};
 use crate::{Records, Result};
 
 pub(crate) struct Applied {
     /// The user's run whose function it is.
     pub run: RunSeq,
+    /// That run, or the remake that applied it.
+    pub by: RunId,
     pub recipe: Recipe,
     pub bundles: BundleSet,
-    /// The remake that applied it, as which of its steps, and with which `now()`.
+    /// That remake again, as which of its steps, and with which `now()`.
     pub remake: Option<(RunId, usize, UnixMillis)>,
 }
 
 impl Applied {
+    fn of_run(writer: &Writer, bundles: BundleSet) -> Option<Self> {
+        let (run, by, recipe) = (writer.seq, writer.run.clone(), writer.recipe()?.clone());
+        Some(Self { run, by, recipe, bundles, remake: None })
+    }
+
+    fn of_remake(
+        Remake { run: by, at, steps }: Remake,
+        bundles: BundleSet,
+    ) -> impl Iterator<Item = Self> {
+        steps.into_iter().enumerate().map(move |(step, (run, recipe))| {
+            let remake = Some((by.clone(), step, at));
+            Self { run, by: by.clone(), recipe, bundles: bundles.clone(), remake }
+        })
+    }
+
     /// The `now()` that had a say in its rows, if any is known to.
     pub fn clock(&self) -> Option<UnixMillis> {
         clock(&self.recipe, self.remake.as_ref().map(|it| it.2))
@@ -39,13 +56,13 @@ pub(crate) fn clock_of(remake: &Remake) -> Option<UnixMillis> {
     remake.steps.iter().find_map(|it| clock(&it.1, Some(remake.at)))
 }
 
-/// Those behind a table's present rows. An import has none.
-pub(crate) fn present(records: &dyn Records, table: &Table) -> Result<Vec<Applied>> {
-    if matches!(table.kind, TableKind::Imported(_)) {
-        return Ok(Vec::new());
+/// Those of the run or remake that a `mark` in a table stands for, oldest first. An undo has none.
+pub(crate) fn by(records: &dyn Records, table: TableId, mark: RunSeq) -> Result<Vec<Applied>> {
+    if let Some(writer) = records.find(&keys::writer(table, mark))? {
+        return Ok(Vec::from_iter(Applied::of_run(&writer, writer.bundles.clone())));
     }
-    let history = History::load(records, table.id)?;
-    of(records, &history, &history.bases(&summaries::current(records, table)?))
+    let remake = records.find(&keys::remake(table, mark))?;
+    Ok(remake.into_iter().flat_map(|it| Applied::of_remake(it, every_bundle())).collect())
 }
 
 /// In each bundle, in the order in which they were applied.
@@ -56,21 +73,9 @@ pub(crate) fn of(records: &dyn Records, history: &History, bases: &Bases) -> Res
     let mut all = Vec::new();
     // A remake reads no rows of its own table, so it is the lowest.
     for ((seq, bundles), remake) in remade.into_iter().zip(remakes) {
-        let Remake { run: id, at, steps } = remake.unwrap_or_else(|| panic!("no run {seq}"));
-        all.extend(steps.into_iter().enumerate().map(|(step, (run, recipe))| Applied {
-            run,
-            recipe,
-            bundles: bundles.clone(),
-            remake: Some((id.clone(), step, at)),
-        }));
+        all.extend(Applied::of_remake(remake.unwrap_or_else(|| panic!("no run {seq}")), bundles));
     }
-    let own = |(run, bundles)| Applied {
-        run,
-        recipe: history.recipe(run).clone(),
-        bundles,
-        remake: None,
-    };
-    all.extend(runs.into_iter().map(own));
+    all.extend(runs.into_iter().filter_map(|(run, its)| Applied::of_run(history.get(run), its)));
     Ok(all)
 }
 

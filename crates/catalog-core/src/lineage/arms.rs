@@ -6,17 +6,16 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, TableId};
+use rebundle_model::{BlockSet, BundleId, BundleSet, TableId};
 
-use crate::lineage::recipes::onwards;
+use crate::lineage::pinned::{Pin, Pinned};
+use crate::lineage::sets::{blocks_before, blocks_from, onwards};
 use crate::lineage::{coverage, provenance, retracted};
-use crate::state::provenance::{Imports, Provenance, Voids};
+use crate::state::load;
+use crate::state::provenance::{Imports, Provenance, State, Voids};
 use crate::state::records::Table;
-use crate::state::{load, summaries};
+use crate::state::summaries::{self, every_bundle};
 use crate::{Records, Result};
-
-type Source = (TableId, TableVersion);
 
 /// What retractions do to the blocks that a target has and some source lacks.
 #[derive(Default)]
@@ -32,34 +31,28 @@ pub(crate) struct Shortening {
 pub(crate) fn beyond(
     records: &dyn Records,
     table: TableId,
-    sources: &[Source],
+    sources: &[Pinned],
 ) -> Result<Shortening> {
-    let mut ends = Vec::new();
-    for &(id, version) in sources {
-        let source = coverage::retained(records, id, version)?;
-        let blocks = coverage::at(records, &source, version, &summaries::every_bundle())?.blocks;
-        ends.push(((id, version), blocks.end()));
-    }
-    let start = ends.iter().map(|it| it.1).min().unwrap_or(u64::MAX);
-    let Some(held) = load::table_with_id(records, table)? else {
-        return Ok(Shortening::default());
-    };
-    let later = coverage::at(records, &held, held.version, &from(start).bundles())?.blocks;
-    among(records, table, &ends, &later.intersection(&from(start)))
+    let ends: Vec<_> =
+        sources.iter().map(|it| Result::Ok((it.pin(), it.blocks()?.end()))).try_collect()?;
+    let later = blocks_from(ends.iter().map(|it| it.1).min().unwrap_or(u64::MAX));
+    let Some(held) = load::table_with_id(records, table)? else { return Ok(Shortening::default()) };
+    let has = coverage::at(records, &held, held.version, &later.bundles())?.blocks;
+    among(records, table, &ends, &has.intersection(&later))
 }
 
 /// Of these `blocks` of a table. Each of the `sources` comes with its end.
 pub(crate) fn among(
     records: &dyn Records,
     table: TableId,
-    sources: &[(Source, u64)],
+    sources: &[(Pin, u64)],
     blocks: &BlockSet,
 ) -> Result<Shortening> {
     let (mut read, mut now) = (Vec::new(), Imports::default());
     for &(source, _) in sources.iter().filter(|_| !blocks.is_empty()) {
-        let behind = provenance::of_run(records, &[source], table, &summaries::every_bundle())?;
-        read.push(behind.imports().map(|it| it.0).unique().collect_vec());
-        now.inherit(&behind, &summaries::every_bundle());
+        let behind = Pinned::load(records, source)?.imports()?;
+        read.push(behind.ids());
+        now.extend(&behind, &every_bundle());
     }
     let tables = sources.iter().map(|it| it.0.0).collect_vec();
     let (by_import, gone) = trace(records, table, blocks, Some((&now, &tables)))?;
@@ -69,37 +62,22 @@ pub(crate) fn among(
     let (mut voids, mut in_all, mut unexcused) =
         (Voids::default(), blocks.clone(), BlockSet::default());
     for (&(_, end), imports) in sources.iter().zip(read) {
-        let lacking = blocks.intersection(&from(end));
-        let mut excused = BlockSet::default();
-        for import in imports {
-            let its = by_import.of(&[import]).intersection(&lacking);
-            excused = excused.union(&its);
-            voids.add(import, &its);
-        }
+        let lacking = blocks.intersection(&blocks_from(end));
+        let excused = by_import.of(&imports).intersection(&lacking);
+        imports.iter().for_each(|it| voids.add(*it, &by_import.of([it]).intersection(&lacking)));
         in_all = in_all.intersection(&excused);
         unexcused = unexcused.union(&lacking.difference(&excused));
     }
     let gone = gone.union(&in_all);
     let limit = gone.union(&unexcused).hull().map_or(u64::MAX, |it| it.start);
-    let kept_until = voids.all().difference(&from(limit)).hull().map(|it| it.end);
-    let voids = voids.within(&BlockRange { start: 0, end: kept_until.unwrap_or(0) }.into());
+    let kept_until = voids.all().difference(&blocks_from(limit)).hull().map(|it| it.end);
+    let voids = voids.within(&blocks_before(kept_until.unwrap_or(0)));
     Ok(Shortening { gone, kept_until, voids })
 }
 
 /// Those of `blocks` in which all of a table's rows were made from retracted blocks.
 pub(crate) fn gone(records: &dyn Records, table: TableId, blocks: &BlockSet) -> Result<BlockSet> {
     Ok(trace(records, table, blocks, None)?.1)
-}
-
-/// Those of `blocks` that have been retracted from any of the imports that some sources have `now`.
-pub(crate) fn retracted(
-    records: &dyn Records,
-    table: TableId,
-    blocks: &BlockSet,
-    now: (&Imports, &[TableId]),
-) -> Result<BlockSet> {
-    let imports = now.0.iter().map(|it| it.0).collect_vec();
-    Ok(trace(records, table, blocks, Some(now))?.0.of(&imports))
 }
 
 /// The bundles after these that a target has had, and of which it has no block but retracted ones.
@@ -120,7 +98,7 @@ pub(crate) fn gone_after(
 
 /// Where each import behind these `blocks` has been retracted, and where that leaves no arm. It reads
 /// a census for each bundle that was ever retracted, so ask about few. The imports that are `now` read may be heirs of its own.
-fn trace(
+pub(super) fn trace(
     records: &dyn Records,
     table: TableId,
     blocks: &BlockSet,
@@ -130,12 +108,12 @@ fn trace(
     if blocks.is_empty() {
         return Ok(Default::default());
     }
-    for (maker, its) in summaries::by_maker(&summaries::held(records, table, &blocks.bundles())?) {
-        let run = Provenance::of_run(records, maker)?;
+    for (run, its) in
+        provenance::by_maker(records, &summaries::held(records, table, &blocks.bundles())?)?
+    {
         let mut voids = Voids::default();
-        for (import, .., stamps) in run.imports() {
-            let since = retracted::since(records, std::iter::once((import, stamps)), &its)?;
-            voids.add(import, &since.intersection(blocks));
+        for state in run.states() {
+            voids.add(state.0, &retracted::since(records, [state], &its)?.intersection(blocks));
         }
         if let Some((now, sources)) = now {
             let of_heirs =
@@ -147,20 +125,14 @@ fn trace(
         for bundle in since.bundles().iter() {
             let reached = since.intersection(&bundle.blocks().into());
             // The arms of other chains may have ended before these blocks.
-            let read = |import: &TableId| match run
-                .imports()
-                .any(|it| it.0 == *import && it.3.at(bundle).is_some())
-            {
-                true => reached.difference(&run.unread.of([import])),
-                false => BlockSet::default(),
+            let read = |import: &TableId| match run.spanned.states_of(*import).next() {
+                Some(_) => reached.clone(),
+                None => reached.intersection(&run.blocks_of(*import)),
             };
-            let arms = arms(&run, bundle).into_iter().map(|arm| {
-                let mut had = arm.iter().fold(BlockSet::default(), |all, it| all.union(&read(it)));
-                if arm.iter().any(|id| run.spanned.iter().any(|it| it.0 == *id)) {
-                    had = reached.clone();
-                }
-                (arm, had)
-            });
+            let had = |arm: &BTreeSet<_>| {
+                arm.iter().fold(BlockSet::default(), |all, it| all.union(&read(it)))
+            };
+            let arms = arms(&run, bundle).into_iter().map(|arm| (arm.clone(), had(&arm)));
             let arms = arms.filter(|it| !it.1.is_empty()).collect_vec();
             // One arm goes with any import, also one that it only looks values up in.
             let several = arms.iter().filter(|_| arms.len() > 1);
@@ -174,8 +146,9 @@ fn trace(
 
 /// The retracted blocks of a bundle that a `run` had only for the sake of arms which are no longer read `now`.
 pub(crate) fn abandoned(run: &Provenance, now: &Imports, bundle: BundleId) -> BlockSet {
-    let [was, is] = [run.at(bundle), now.at(bundle)]
-        .map(|all| BTreeSet::from_iter(all.iter().map(|it| it.import)));
+    let at = |it: &State| it.1.at(bundle).is_some();
+    let was = BTreeSet::from_iter(run.states().filter(at).map(|it| it.0));
+    let is = BTreeSet::from_iter(now.states().filter(at).map(|it| it.0));
     if !is.is_subset(&was) || is == was {
         return BlockSet::default();
     }
@@ -193,8 +166,4 @@ fn arms(run: &Provenance, bundle: BundleId) -> Vec<BTreeSet<TableId>> {
         |id: &TableId| run.bases.is_empty() || run.spanned.iter().any(|it| it.0 == *id);
     let unknown = run.imports().map(|it| it.0).filter(is_unknown);
     known.chain(blended.chain(unknown).map(|it| [it].into())).unique().collect()
-}
-
-fn from(start: u64) -> BlockSet {
-    BlockRange { start, end: u64::MAX }.into()
 }

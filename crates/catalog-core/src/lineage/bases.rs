@@ -4,23 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::flow::Flow;
-use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, TableId};
 
-use crate::lineage::coverage::retained;
+use crate::Result;
+use crate::lineage::pinned::Pinned;
+use crate::lineage::run_input::RunInput;
 use crate::state::ancestry::unite;
 use crate::state::provenance::{Blend, Provenance};
-use crate::state::records::{Table, TableKind};
-use crate::state::summaries;
-use crate::{Records, Result};
-
-/// What is known of a run before it opens.
-pub struct Planned<'a> {
-    pub sources: &'a [(TableId, TableVersion)],
-    pub target: &'a Table,
-    pub flow: &'a Flow,
-    pub bundles: &'a BundleSet,
-}
+use crate::state::records::Table;
 
 /// Those of some bundles of a table, as in a [`Provenance`].
 #[derive(Default)]
@@ -29,13 +20,18 @@ struct Arms {
     blends: BTreeMap<Blend, BundleSet>,
 }
 
-/// Adds them to what is `behind` a `run`. None are needed for one import.
-pub fn record(records: &dyn Records, run: &Planned, behind: &mut Provenance) -> Result<()> {
+/// Adds them to what is `behind` a run. None are needed for one import.
+pub(crate) fn record(
+    input: &RunInput,
+    target: &Table,
+    flow: &Flow,
+    behind: &mut Provenance,
+) -> Result<()> {
     if imports(behind).len() < 2 {
         return Ok(());
     }
-    let &Planned { sources, target, flow, bundles } = run;
-    let read: Vec<_> = sources.iter().map(|it| Arms::of(records, *it, bundles)).try_collect()?;
+    let RunInput { sources, bundles, .. } = input;
+    let read: Vec<_> = sources.iter().map(|it| Arms::of(it, bundles)).try_collect()?;
     let rows = read.iter().map(|it| BTreeSet::from_iter(it.bases.keys().flatten().copied()));
     let (rows, mut all) = (rows.collect_vec(), Arms::default());
     for arm in flow.arms(read.len()) {
@@ -48,12 +44,9 @@ pub fn record(records: &dyn Records, run: &Planned, behind: &mut Provenance) -> 
         }
     }
     for (a, b) in flow.blends(&target.block_column) {
-        if rows[a].is_disjoint(&rows[b]) && sources[a].0 != target.id && sources[b].0 != target.id {
-            unite(
-                &mut all.blends,
-                Blend { sides: vec![rows[a].clone(), rows[b].clone()] },
-                bundles,
-            );
+        if rows[a].is_disjoint(&rows[b]) && [a, b].iter().all(|it| sources[*it].id() != target.id) {
+            let sides = vec![rows[a].clone(), rows[b].clone()];
+            unite(&mut all.blends, Blend { sides }, bundles);
         }
     }
     (behind.bases, behind.blends) = (Vec::from_iter(all.bases), Vec::from_iter(all.blends));
@@ -62,18 +55,12 @@ pub fn record(records: &dyn Records, run: &Planned, behind: &mut Provenance) -> 
 
 impl Arms {
     /// It reads one record for each run that made these `bundles`.
-    fn of(
-        records: &dyn Records,
-        (id, version): (TableId, TableVersion),
-        bundles: &BundleSet,
-    ) -> Result<Self> {
-        let (table, mut all) = (retained(records, id, version)?, Self::default());
-        if matches!(table.kind, TableKind::Imported(_)) {
-            unite(&mut all.bases, [id].into(), bundles);
-            return Ok(all);
+    fn of(source: &Pinned, bundles: &BundleSet) -> Result<Self> {
+        let mut all = Self::default();
+        if source.table.is_import() {
+            unite(&mut all.bases, [source.id()].into(), bundles);
         }
-        for (run, made) in summaries::by_maker(&summaries::at(records, &table, version, bundles)?) {
-            let behind = Provenance::of_run(records, run)?;
+        for (behind, made) in source.made(bundles)? {
             // Where a run has no record of its plan, any of its imports may have met.
             if behind.bases.is_empty() {
                 let imports = imports(&behind);

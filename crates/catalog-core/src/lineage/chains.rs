@@ -4,11 +4,13 @@
 
 use std::collections::BTreeMap;
 use std::iter::zip;
+use std::rc::Rc;
 
-use itertools::Itertools;
-use rebundle_model::chains::ChainName;
+use itertools::{Itertools, izip};
+use rebundle_model::chains::{BlockHashes, ChainName, Fingerprint};
 use rebundle_model::{BlockRange, BundleId, BundleSet, TableId};
 
+use crate::lineage::sets::grouped;
 use crate::state::censuses::{CensusId, Stamps};
 use crate::state::provenance::Imports;
 use crate::state::store::Typed;
@@ -18,7 +20,7 @@ use crate::{Records, Result};
 /// The hashes of so many bundles are read first. They nearly always decide.
 const FIRST_BUNDLES: usize = 2;
 /// About 2 MB, if each block has a hash.
-const MAX_BUNDLES: usize = 256;
+pub(crate) const MAX_BUNDLES: usize = 250;
 
 /// The rows that one import has of one chain.
 #[derive(Clone)]
@@ -28,20 +30,28 @@ pub(crate) struct Chain {
     pub name: ChainName,
     /// What its files call it, and so what its hashes are recorded under.
     pub label: ChainName,
-    /// The bundles in which it may have rows.
+    /// The import names no other.
+    pub is_only: bool,
+    /// Of all the import's bundles that were read.
+    pub stamps: Stamps,
+    /// Those in which it may have rows.
     pub with_rows: BundleSet,
     /// Those in which it may have hashes.
-    pub with_hashes: Stamps,
+    pub with_hashes: BundleSet,
+    /// The [`ChainIndex::order`](crate::state::chains::ChainIndex::order) of each of its censuses.
+    pub orders: Rc<BTreeMap<CensusId, u64>>,
 }
 
 /// In the bundles of an `import` with these `stamps`. None if neither its files nor a declaration show any.
 pub(crate) fn of(records: &dyn Records, import: TableId, stamps: &Stamps) -> Result<Vec<Chain>> {
     let declared = load::declarations(records, import)?.chain;
-    let mut stamped = BTreeMap::<CensusId, Vec<BlockRange>>::new();
-    stamps.iter().for_each(|(blocks, it)| stamped.entry(it.census).or_default().push(blocks));
+    let stamped = grouped(stamps.iter().map(|(blocks, it)| (blocks.start..blocks.end, it.census)));
     let indexes = records.find_many(stamped.keys().map(|it| keys::chain_index(import, *it)))?;
+    let orders =
+        zip(stamped.keys(), &indexes).filter_map(|(id, it)| Some((*id, it.as_ref()?.order)));
+    let orders = Rc::new(BTreeMap::from_iter(orders));
     let mut found = BTreeMap::<ChainName, [Vec<BlockRange>; 2]>::new();
-    for (bundles, index) in zip(stamped.into_values().map(BundleSet::covering), indexes) {
+    for (bundles, index) in zip(stamped.into_values(), indexes) {
         for (label, span) in index.unwrap_or_default().chains {
             let own = bundles.intersection(&BundleSet::covering([span.blocks]));
             let [with_rows, with_hashes] = found.entry(label).or_default();
@@ -52,18 +62,20 @@ pub(crate) fn of(records: &dyn Records, import: TableId, stamps: &Stamps) -> Res
     if found.is_empty() && declared.is_some() {
         found.insert(ChainName::default(), [stamps.bundles().ranges().to_vec(), Vec::new()]);
     }
+    let is_only = found.len() == 1;
     let chains = found.into_iter().map(|(label, bundles)| {
         let [with_rows, with_hashes] = bundles.map(BundleSet::covering);
         let name = declared.as_ref().filter(|_| !label.is_id()).unwrap_or(&label).clone();
-        Chain { import, name, label, with_rows, with_hashes: stamps.within(&with_hashes) }
+        let (stamps, orders) = (stamps.clone(), orders.clone());
+        Chain { import, name, label, is_only, stamps, with_rows, with_hashes, orders }
     });
     Ok(chains.collect())
 }
 
 /// Each once.
 pub(crate) fn behind(records: &dyn Records, imports: &Imports) -> Result<Vec<Chain>> {
-    let each = imports.iter().map(|(import, .., stamps)| of(records, import, stamps));
-    let all: Vec<_> = each.flatten_ok().try_collect()?;
+    let all: Vec<_> =
+        imports.states().map(|it| of(records, it.0, it.1)).flatten_ok().try_collect()?;
     Ok(all.into_iter().unique_by(|it| (it.import, it.label.0.clone())).collect())
 }
 
@@ -74,11 +86,13 @@ pub(crate) fn differ(records: &dyn Records, a: &Chain, b: &Chain) -> Result<bool
     }
     // In a bridge's events, an ID may be that of the chain at the far end.
     let by_id = a.name.has_other_id_than(&b.name);
-    let mut left = a.with_hashes.bundles().intersection(&b.with_hashes.bundles());
-    let mut count = FIRST_BUNDLES;
+    let (mut left, mut count) = (a.with_hashes.intersection(&b.with_hashes), FIRST_BUNDLES);
     while !left.is_empty() {
-        match first_hashes_agree(records, [a, b], &left.take_first(count))? {
-            Some(agree) => return Ok(!agree),
+        // A hash covers all earlier blocks, so chains that differ in one agree on no later one.
+        match by_block(hashes(records, [a, b], &left.take_first(count))?)
+            .find(|it| it.1 != 0 && it.2 != 0)
+        {
+            Some((_, a, b)) => return Ok(a != b),
             None if by_id => break,
             None => count = MAX_BUNDLES.min(count * 4),
         }
@@ -92,19 +106,29 @@ pub(crate) fn all_differ(records: &dyn Records, a: &[Chain], b: &[Chain]) -> Res
     Ok(!a.is_empty() && !b.is_empty() && each.process_results(|mut all| all.all(|it| it))?)
 }
 
-/// Of the first block in these `bundles` that both have a hash for. A hash covers all earlier blocks, so
-/// chains that differ there agree on no later one.
-fn first_hashes_agree(
+/// A bundle, with the hashes that each of two chains has recorded there.
+pub(crate) type Hashes = (BundleId, [Option<BlockHashes>; 2]);
+
+/// For each of these `bundles`, in one round trip.
+pub(crate) fn hashes(
     records: &dyn Records,
     chains: [&Chain; 2],
     bundles: &BundleSet,
-) -> Result<Option<bool>> {
-    let key = |it: &Chain, bundle: BundleId| {
-        keys::block_hashes(it.import, it.with_hashes.at(bundle).expect("it has it").census, bundle)
-    };
-    let found = records.find_many(bundles.iter().flat_map(|at| chains.map(|it| key(it, at))))?;
-    Ok(found.into_iter().tuples().find_map(|(a, b)| {
-        let (a, b) = (a?.0.remove(&chains[0].label)?, b?.0.remove(&chains[1].label)?);
-        zip(a.unpack(), b.unpack()).find(|it| it.0 != 0 && it.1 != 0).map(|(a, b)| a == b)
-    }))
+) -> Result<Vec<Hashes>> {
+    let key = |it: &Chain, at| Some(keys::block_hashes(it.import, it.stamps.at(at)?.census, at));
+    let keys = bundles.iter().flat_map(|at| chains.map(|it| key(it, at))).flatten();
+    let mut found = records.find_many(keys)?.into_iter();
+    let mut take =
+        |it: &Chain, at| it.stamps.at(at).and_then(|_| found.next()??.0.remove(&it.label));
+    Ok(bundles.iter().map(|at| (at, chains.map(|it| take(it, at)))).collect())
+}
+
+/// Each block with its two fingerprints, which are zero where it has none.
+pub(crate) fn by_block(
+    all: impl IntoIterator<Item = Hashes>,
+) -> impl Iterator<Item = (u64, Fingerprint, Fingerprint)> {
+    all.into_iter().flat_map(|(bundle, both)| {
+        let [a, b] = both.map(|it| it.map_or([0; _], |it| it.unpack()));
+        izip!(bundle.first_block().., a, b)
+    })
 }

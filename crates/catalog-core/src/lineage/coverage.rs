@@ -4,15 +4,15 @@
 //! partial, but any can have blocks that its sources were unsure of. One record for the run says
 //! which. A bundle finds it by the job that made its rows, which a rollback keeps.
 
-use rebundle_model::ends::Ends;
 use rebundle_model::table::{Listing, TableVersion};
-use rebundle_model::{BlockSet, BundleSet, Coverage, TableId};
+use rebundle_model::{BundleSet, Coverage, TableId};
 
 use crate::state::censuses::{Stamps, Trust};
 use crate::state::provenance::Holes;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
-use crate::state::{keys, listings, summaries, versions};
+use crate::state::summaries::{self, every_bundle};
+use crate::state::{keys, listings, versions};
 use crate::{Records, Result};
 
 pub(crate) fn ends(bundles: &BundleSet) -> BundleSet {
@@ -52,9 +52,9 @@ pub(crate) fn retained(records: &dyn Records, id: TableId, version: TableVersion
 
 /// Of the table's current version.
 pub fn of(records: &dyn Records, table: &Table) -> Result<Coverage> {
-    match table.kind {
-        TableKind::Imported(_) => of_import(records, table.id, table.version),
-        TableKind::Target(_) => at(records, table, table.version, &summaries::every_bundle()),
+    match table.is_import() {
+        true => of_import(records, table.id, table.version),
+        false => at(records, table, table.version, &every_bundle()),
     }
 }
 
@@ -78,26 +78,6 @@ pub(crate) fn at(
     }
     let covered = BundleSet::covering(held.iter().map(|it| it.blocks));
     Ok(Coverage::of(&covered, &missing.into(), &unsure.into()))
-}
-
-/// What a run's bundles will lack: whatever any of its sources does.
-pub(crate) fn of_run(
-    records: &dyn Records,
-    sources: &[(TableId, TableVersion)],
-    bundles: &BundleSet,
-    reach: &Ends,
-) -> Result<Holes> {
-    let (ends, blocks, mut holes) =
-        (BlockSet::from(&ends(bundles)), bundles.into(), Holes::default());
-    for &(id, version) in sources {
-        // A shortened source may end before all of them.
-        let read = if reach.kept_until.is_some() { &summaries::every_bundle() } else { bundles };
-        let source = at(records, &retained(records, id, version)?, version, read)?;
-        let source = reach.coverage(id, &source);
-        holes.missing = holes.missing.union(&source.missing().intersection(&ends));
-        holes.unsure = holes.unsure.union(&source.unsure().intersection(&blocks));
-    }
-    Ok(holes)
 }
 
 pub(crate) fn import_listing(

@@ -9,7 +9,7 @@ use crate::Result;
 use crate::lineage::coverage;
 use crate::state::doubts::{Ledger, Renewal};
 use crate::state::load;
-use crate::state::records::{Table, TableKind};
+use crate::state::records::Table;
 use crate::state::txn::Txn;
 
 /// For an `import` that has its present version by the `renewal`.
@@ -31,8 +31,7 @@ pub(crate) fn renew(txn: &mut Txn, import: &Table, renewal: &Renewal) -> Result<
 /// For an `import` that has been given the files of an `earlier` version again.
 pub(crate) fn restore(txn: &mut Txn, import: TableId, earlier: TableVersion) -> Result<()> {
     let mut now = BTreeMap::new();
-    for it in load::every_table(txn)?.iter().filter(|it| matches!(it.kind, TableKind::Imported(_)))
-    {
+    for it in load::every_table(txn)?.iter().filter(|it| it.is_import()) {
         let end = if it.retains(it.version) { coverage::of(txn, it)?.known.end() } else { 0 };
         now.insert(it.id, (it.version, end));
     }

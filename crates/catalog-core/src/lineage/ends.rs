@@ -11,14 +11,16 @@ pub(crate) mod unread;
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::ends::{Ends, EndsAnswer, EndsQuestion};
-use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BlockSet, Coverage, TableId, TableName};
+use rebundle_model::{BlockSet, Coverage, TableId, TableName};
 
 pub(crate) use self::reach::Reach;
 pub(crate) use self::spans::Target;
 pub(crate) use self::unions::Union;
 use crate::lineage::arms::{self, Shortening};
-use crate::lineage::{applied, chains, coverage, provenance};
+use crate::lineage::pinned::{Pin, Pinned};
+use crate::lineage::rows::Rows;
+use crate::lineage::sets::blocks_before;
+use crate::lineage::{chains, coverage};
 use crate::state::load;
 use crate::state::provenance::Provenance;
 use crate::state::summaries::every_bundle;
@@ -26,41 +28,25 @@ use crate::{Records, Result};
 
 /// A version of a table, and the blocks that it has or will have once it is fresh.
 pub(crate) struct Source {
-    pub pin: (TableId, TableVersion),
+    pub pin: Pin,
     pub blocks: BlockSet,
-}
-
-impl Source {
-    fn load(records: &dyn Records, pin: (TableId, TableVersion)) -> Result<Self> {
-        Ok(Self { pin, blocks: coverage_of(records, pin)?.blocks })
-    }
-}
-
-fn coverage_of(records: &dyn Records, (id, version): (TableId, TableVersion)) -> Result<Coverage> {
-    coverage::at(records, &coverage::retained(records, id, version)?, version, &every_bundle())
-}
-
-/// Its imports are the `kept` ones.
-fn behind(records: &dyn Records, pin: (TableId, TableVersion)) -> Result<Provenance> {
-    provenance::of_run(records, &[pin], pin.0, &every_bundle())
 }
 
 pub fn of_submit(records: &dyn Records, question: &EndsQuestion) -> Result<EndsAnswer> {
     let EndsQuestion { into, target, sources: pins, whole, arms, asked, planned } = question;
-    let load = |pins: &[_]| pins.iter().map(|it| Source::load(records, *it)).try_collect();
-    let (sources, whole): (Vec<_>, Vec<_>) = (load(pins)?, load(whole)?);
+    let [read, whole] = [Pinned::all(records, pins)?, Pinned::all(records, whole)?];
+    let source = |it: &Pinned| Result::Ok(Source { pin: it.pin(), blocks: it.blocks()? });
+    let sources: Vec<_> = read.iter().map(source).try_collect()?;
     let table = target.map(|it| load::table_with_id(records, it)).transpose()?.flatten();
-    pruned::refuse_to_read_whole(records, &whole)?;
+    whole.iter().try_for_each(pruned::refuse_to_read_whole)?;
     let union = Union::of(records, &sources, arms)?;
-    let other_chains = other_chains(records, &whole, &sources, union.as_ref())?;
+    let other_chains = other_chains(&whole, &sources, union.as_ref())?;
     let is_tied = union.is_none() && !arms.is_empty();
     let without_chain = if is_tied { without_chain(records, &sources)? } else { Vec::new() };
     let (mut ends, mut retracted) = (Ends { arms: arms.clone(), ..Ends::default() }, None);
     if let Some(union) = union.filter(|_| planned.as_ref().is_none_or(|it| !it.is_empty())) {
-        let applied = table.as_ref().map(|it| applied::present(records, it)).transpose()?;
-        let target = table.as_ref().zip(applied.as_deref());
-        let target = target.map(|(it, applied)| Target::load(records, it, applied));
-        let mut target = target.transpose()?;
+        let load = |it| Target::load(records, it, &Rows::present(records, it)?.applied()?);
+        let mut target = table.as_ref().map(load).transpose()?;
         ends.pruned_until = pruned::start(records, &sources, Some(target.as_ref()))?;
         pruned::refuse_lower_chain(records, &sources, ends.pruned_until.unwrap_or(0))?;
         target.iter_mut().for_each(|it| it.narrow(asked, &ends.pruned()));
@@ -71,7 +57,7 @@ pub fn of_submit(records: &dyn Records, question: &EndsQuestion) -> Result<EndsA
         ends.pruned_until = pruned::start(records, &sources, None)?;
     }
     if let Some(table) = table.as_ref().filter(|_| ends.spans.is_empty()) {
-        let Shortening { gone, kept_until, .. } = arms::beyond(records, table.id, pins)?;
+        let Shortening { gone, kept_until, .. } = arms::beyond(records, table.id, &read)?;
         ends.kept_until = kept_until;
         if planned.is_none() && sources.len() > 1 {
             ends.until = stop(&sources, kept_until, &coverage::of(records, table)?, &gone);
@@ -97,9 +83,9 @@ fn stop(
 ) -> Option<u64> {
     let ends = sources.iter().map(|it| it.blocks.end().max(kept_until.unwrap_or(0)));
     let (lowest, highest) = ends.minmax().into_option()?;
-    let (before, left) =
-        (BlockSet::from(BlockRange { start: 0, end: lowest }), target.without(gone));
-    let goes_on = left.known.end() > lowest || left.blocks.end() > before.widened().end();
+    let left = target.without(gone);
+    let goes_on =
+        left.known.end() > lowest || left.blocks.end() > blocks_before(lowest).widened().end();
     (0 < lowest && lowest < highest && !target.blocks.is_empty() && !goes_on).then_some(lowest)
 }
 
@@ -108,7 +94,7 @@ fn without_chain(records: &dyn Records, sources: &[Source]) -> Result<Vec<TableN
     let (mut found, end_apart) =
         (Vec::new(), !sources.iter().map(|it| it.blocks.hull()).all_equal());
     for source in sources.iter().filter(|_| end_apart) {
-        for (import, name, _, stamps) in behind(records, source.pin)?.kept.iter() {
+        for (import, name, _, stamps) in Pinned::load(records, source.pin)?.imports()?.iter() {
             let has_id = chains::of(records, import, stamps)?.iter().any(|it| it.name.is_id());
             found.extend((!has_id && !found.contains(name)).then(|| name.clone()));
         }
@@ -118,31 +104,31 @@ fn without_chain(records: &dyn Records, sources: &[Source]) -> Result<Vec<TableN
 
 /// [`EndsAnswer::other_chains`], where a source goes further than the table.
 fn other_chains(
-    records: &dyn Records,
-    whole: &[Source],
+    whole: &[Pinned],
     sources: &[Source],
     union: Option<&Union>,
 ) -> Result<Vec<([TableId; 2], u64)>> {
     let mut found = Vec::new();
     for (table, source) in iproduct!(whole, sources) {
-        let pair = [table.pin.0, source.pin.0];
+        let pair = [table.id(), source.pin.0];
         if union.is_some_and(|it| it.keeps_apart(pair)) {
             found.push((pair, 0));
-        } else if !table.blocks.is_empty() && table.blocks.end() < source.blocks.end() {
-            found.extend(shared_until(records, table, source)?.map(|end| (pair, end)));
+        } else if (1..source.blocks.end()).contains(&table.blocks()?.end()) {
+            found.extend(shared_until(table, source.pin)?.map(|end| (pair, end)));
         }
     }
     Ok(found)
 }
 
 /// The end of a `source`'s blocks that may be of a `table`'s chains. None unless it also has others.
-fn shared_until(records: &dyn Records, table: &Source, source: &Source) -> Result<Option<u64>> {
-    let imports = behind(records, table.pin)?.kept;
+fn shared_until(table: &Pinned, source: Pin) -> Result<Option<u64>> {
+    let (records, imports) = (table.records, table.imports()?);
     let own = chains::behind(records, &imports)?;
     if imports.iter().any(|(import, ..)| own.iter().all(|it| it.import != import)) {
         return Ok(None);
     }
-    let Provenance { kept, unread, .. } = behind(records, source.pin)?;
+    let Provenance { kept, unread, .. } =
+        Pinned::load(records, source)?.provenance(&every_bundle())?;
     let (mut end, mut has_others) = (0, false);
     for (import, .., stamps) in kept.iter() {
         let its = chains::of(records, import, stamps)?;

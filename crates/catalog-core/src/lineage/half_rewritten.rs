@@ -8,20 +8,20 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
 use rebundle_model::plan::Language;
-use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
 
 use self::moved::can_move_rows;
 pub(crate) use self::moved::refuse_to_leave_behind;
 use crate::lineage::ancestry::Runs;
 use crate::lineage::applied::Applied;
-use crate::lineage::history::{Bases, History};
+use crate::lineage::history::History;
 use crate::lineage::reach;
+use crate::lineage::rows::Rows;
 use crate::lineage::whole::unwritten;
 use crate::state::ancestry::unite;
+use crate::state::load;
 use crate::state::records::{Table, TableKind};
 use crate::state::writers::{hashes, is_one_build};
-use crate::state::{load, summaries};
 use crate::{Records, Result};
 
 pub(crate) struct Leftover {
@@ -97,20 +97,14 @@ impl Leftover {
     }
 }
 
-/// Among `bases`, which the table had at `version`.
 pub(crate) fn leftovers(
-    records: &dyn Records,
-    history: &History,
-    bases: &Bases,
-    version: TableVersion,
+    rows @ &Rows { records, ref history, ref bases, version, .. }: &Rows,
 ) -> Result<Vec<Leftover>> {
     let mut found = Vec::new();
     for (run, bundles) in bases.by_run() {
-        found.extend(
-            history
-                .undone_origins(run)
-                .map(|origin| Leftover::new(origin.seq, bundles.intersection(&origin.bundles))),
-        );
+        for origin in history.undone_origins(run) {
+            found.push(Leftover::new(origin.seq, bundles.intersection(&origin.bundles)));
+        }
         found.extend(history.undoer(run).map(|_| Leftover::new(run, bundles)));
     }
 
@@ -142,25 +136,22 @@ pub(crate) fn leftovers(
         };
         found.push(Leftover::new(writer.seq, bases.bundles(&bundles, is_mixed)));
     }
-    found.extend(claimed::leftovers(records, history, bases)?);
-    found.extend(moved::leftovers(records, history, bases, version)?);
+    found.extend(claimed::leftovers(rows)?);
+    found.extend(moved::leftovers(rows)?);
     found.retain(|it| !it.bundles.is_empty());
     Ok(found)
 }
 
 /// Names the next redo, if a repair in the history has taken rows back to before an update.
 pub(crate) fn refuse_while_half_repaired(
-    records: &dyn Records,
-    history: &History,
-    table: &Table,
-    bases: &Bases,
+    rows: &Rows,
     is_that_redo: impl Fn(&Leftover) -> bool,
 ) -> Result<()> {
+    let &Rows { records, ref table, ref history, ref bases, .. } = rows;
     if !bases.by_run().keys().any(|run| history.recipe(*run).is_repair) {
         return Ok(());
     }
-    let leftovers = leftovers(records, history, bases, table.version)?;
-    for leftover in leftovers.iter().rev().filter(|it| it.is_of_an_update(history)) {
+    for leftover in leftovers(rows)?.iter().rev().filter(|it| it.is_of_an_update(history)) {
         let id = &history.get(history.age(leftover.run)).run;
         let (run, progress) = load::run_and_progress(records, id)?;
         let lost = leftover.bundles.intersection(&reach::of(records, id, &run, &progress)?);
@@ -206,23 +197,13 @@ pub(crate) fn older_meanings(history: &History, applied: &[Applied], due: &[RunS
     runs
 }
 
-/// Those that the table has now.
-pub(crate) fn present(
-    records: &dyn Records,
-    table: &Table,
-    history: &History,
-) -> Result<Vec<Leftover>> {
-    leftovers(records, history, &history.bases(&summaries::current(records, table)?), table.version)
-}
-
 /// A table whose rows come partly from a function that was meant to be replaced is no fit successor.
 pub(crate) fn refuse_to_publish(records: &dyn Records, table: &Table) -> Result<()> {
-    let history = History::load(records, table.id)?;
-    let found = present(records, table, &history)?;
-    match found.first() {
-        Some(it) => Err(it.refusal(&history, &table.name).hint(
+    let rows = Rows::present(records, table)?;
+    match leftovers(&rows)?.first() {
+        Some(it) => Err(it.refusal(&rows.history, &table.name).hint(
             "run a function over those `--blocks`, or pass `--allow-shrink` to publish it as it is",
         )),
-        None => unwritten::refuse_to_publish(records, table, &history),
+        None => unwritten::refuse_to_publish(&rows),
     }
 }

@@ -13,14 +13,14 @@ use rangemap::RangeMap;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BundleId, BundleSet, RunId, RunSeq, TableId};
 
-use crate::state::ancestry::unite;
+use crate::lineage::sets::{covered, grouped, spans, united};
+use crate::state::keys;
 use crate::state::marks::{MarkMap, overlap};
 use crate::state::records::Table;
 use crate::state::remakes::Remade;
 use crate::state::store::Typed;
-use crate::state::summaries::Extent;
+use crate::state::summaries::{self, Extent};
 use crate::state::writers::{Act, Recipe, Writer, is_one_function};
-use crate::state::{keys, summaries};
 use crate::{Records, Result};
 
 #[derive(Clone)]
@@ -183,10 +183,9 @@ impl History {
     /// The runs whose rows an update read among `bundles`, and where.
     pub(crate) fn read_by(&self, update: RunSeq, bundles: &BundleSet) -> Vec<(RunSeq, BundleSet)> {
         let marks = self.beneath.get(&update).into_iter().flat_map(RangeMap::iter);
-        let part = |(&Range { start, end }, &run)| {
-            (RunSeq(run), BundleSet::covering([BlockRange { start, end }]).intersection(bundles))
-        };
-        marks.map(part).filter(|(_, its)| !its.is_empty()).collect()
+        let parts =
+            marks.map(|(span, run)| (RunSeq(*run), covered([span.clone()]).intersection(bundles)));
+        parts.filter(|(_, its)| !its.is_empty()).collect()
     }
 
     /// A function run, then the one that it redoes, and so on.
@@ -271,10 +270,9 @@ impl History {
 
     /// Those of `bundles` in which an update has a [`Self::twin`].
     pub(crate) fn twinned(&self, update: RunSeq, bases: &Bases, bundles: &BundleSet) -> BundleSet {
-        let parts = self.read_by(update, bundles).into_iter().map(|(read, part)| {
+        united(self.read_by(update, bundles).into_iter().map(|(read, part)| {
             bases.bundles(&part, |basis| self.twin(update, read, basis).is_some())
-        });
-        parts.fold(BundleSet::default(), |all, part| all.union(&part))
+        }))
     }
 
     /// Marks each bundle with the place in the order of one of the runs in its content.
@@ -286,14 +284,14 @@ impl History {
 
     pub(crate) fn bases(&self, held: &[Extent]) -> Bases {
         let remade = held.iter().filter_map(Extent::remade).map(|it| (it.by, it)).collect();
-        let mut beside = BTreeMap::new();
-        for (remade, blocks) in held.iter().filter_map(|it| Some((it.remade()?, it.blocks))) {
-            remade
-                .beside
-                .iter()
-                .for_each(|it| unite(&mut beside, *it, &BundleSet::covering([blocks])));
+        let beside = held.iter().flat_map(|it| {
+            let reruns = it.remade().into_iter().flat_map(|it| &it.beside);
+            reruns.map(|rerun| (it.blocks.start..it.blocks.end, *rerun))
+        });
+        Bases {
+            beside: grouped(beside),
+            ..self.bases_with(self.marks(held, Extent::maker), &remade)
         }
-        Bases { beside, ..self.bases_with(self.marks(held, Extent::maker), &remade) }
     }
 
     /// A remake among the `makers` themselves is not replaced by its recipe.
@@ -337,7 +335,9 @@ impl History {
 impl Bases {
     /// The run or remake that wrote each range's rows whole.
     pub fn lowest_makers(&self) -> impl Iterator<Item = (BlockRange, RunSeq)> {
-        ranges(&self.makers).map(|(blocks, makers)| (blocks, makers[makers.len() - 1]))
+        self.makers
+            .iter()
+            .map(|(&Range { start, end }, all)| (BlockRange { start, end }, all[all.len() - 1]))
     }
 
     pub fn made_beside(&self) -> &BTreeMap<RunSeq, BundleSet> {
@@ -356,12 +356,8 @@ impl Bases {
 
     /// Those of `among` that have rows, with a basis that `counts`.
     pub fn bundles(&self, among: &BundleSet, counts: impl Fn(&[RunSeq]) -> bool) -> BundleSet {
-        let mut found = Vec::new();
-        for blocks in among.ranges().iter().map(|it| it.start..it.end) {
-            let parts = self.within(blocks).filter(|(_, basis)| counts(basis)).map(|it| it.0);
-            found.extend(parts.map(|Range { start, end }| BlockRange { start, end }));
-        }
-        BundleSet::covering(found)
+        let parts = spans(among).flat_map(|blocks| self.within(blocks));
+        covered(parts.filter(|(_, basis)| counts(basis)).map(|it| it.0))
     }
 
     /// Each run that is in a basis, and where.
@@ -375,16 +371,8 @@ impl Bases {
     }
 }
 
-fn ranges(bases: &RangeMap<u64, Vec<RunSeq>>) -> impl Iterator<Item = (BlockRange, &[RunSeq])> {
-    bases.iter().map(|(&Range { start, end }, basis)| (BlockRange { start, end }, &basis[..]))
-}
-
 fn by_run(bases: &RangeMap<u64, Vec<RunSeq>>) -> BTreeMap<RunSeq, BundleSet> {
-    let mut found = BTreeMap::<_, Vec<_>>::new();
-    for (blocks, basis) in ranges(bases) {
-        basis.iter().for_each(|run| found.entry(*run).or_default().push(blocks));
-    }
-    found.into_iter().map(|(run, ranges)| (run, BundleSet::covering(ranges))).collect()
+    grouped(bases.iter().flat_map(|(span, basis)| basis.iter().map(|run| (span.clone(), *run))))
 }
 
 /// A run stands unless a standing undo covers it. A rollback covers its subject, and a restore all

@@ -1,13 +1,13 @@
 //! Records a run's [`Ingredients`] at its open, from those of the runs whose rows it reads.
 
 use rebundle_model::catalog_link::Open;
-use rebundle_model::table::{NO_BLOCK_COLUMN, TableVersion};
+use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, RunId, TableId};
 
-use crate::lineage::coverage;
+use crate::lineage::pinned::Pinned;
 use crate::state::ingredients::Ingredients;
 use crate::state::marks::Input;
-use crate::state::records::{Table, TableKind};
+use crate::state::records::Table;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::writers::Recipe;
@@ -63,18 +63,15 @@ fn function<'a>(run: &'a RunId, recipe: &'a Recipe) -> &'a str {
 }
 
 fn behind(records: &dyn Records, input: &Input, bundles: &BundleSet) -> Result<Ingredients> {
-    let (Input { id, version, .. }, mut all) = (input, Ingredients::default());
-    let table = coverage::retained(records, *id, *version)?;
-    if matches!(table.kind, TableKind::Target(_)) {
-        for (maker, its) in summaries::by_maker(&summaries::at(records, &table, *version, bundles)?)
-        {
-            all.inherit(&of_run(records, maker)?, &its);
-        }
-    } else if table.block_column == NO_BLOCK_COLUMN {
-        all.add(&format!("{id} {}", version.0), bundles);
-    } else {
-        let replaced = records.find(&keys::last_replacement(*id))?.unwrap_or(0);
-        all.add(&format!("{id} {}", replaced.min(version.0)), bundles);
+    let (&Input { id, version, .. }, mut all) = (input, Ingredients::default());
+    let source = Pinned::load(records, (id, version))?;
+    for (maker, its) in summaries::by_maker(&source.held(bundles)?) {
+        all.inherit(&of_run(records, maker)?, &its);
+    }
+    if source.table.is_import() {
+        let replaced = records.find(&keys::last_replacement(id))?.unwrap_or(0);
+        let state = if source.is_lookup { version.0 } else { replaced.min(version.0) };
+        all.add(&format!("{id} {state}"), bundles);
     }
     Ok(all)
 }

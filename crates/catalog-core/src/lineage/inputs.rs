@@ -13,23 +13,25 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{SourceFile, TablePin, TableVersion};
 use rebundle_model::{BUNDLE_BLOCKS, BundleSet, Problem, TableId};
 
-use crate::lineage::half_rewritten::Leftover;
+use crate::lineage::half_rewritten::{self, Leftover};
 use crate::lineage::history::History;
-use crate::lineage::recipes::onwards;
-use crate::lineage::{ancestry, coverage, half_rewritten, ingredients};
+use crate::lineage::pinned::Pinned;
+use crate::lineage::rows::Rows;
+use crate::lineage::sets::{onwards, spans};
+use crate::lineage::{coverage, ingredients};
 use crate::state::ancestry::Ancestry;
-use crate::state::marks::{Input, MarkMap, Marks};
+use crate::state::marks::{self, Input, MarkMap, Marks};
 use crate::state::records::{Table, TableKind};
 use crate::state::retractions::{Retraction, Retractions};
 use crate::state::store::Typed;
-use crate::state::summaries::Extent;
+use crate::state::summaries::{self, Extent};
 use crate::state::txn::Txn;
-use crate::state::{keys, listings, marks, stages, summaries};
+use crate::state::{keys, listings, stages};
 use crate::{Records, Result};
 
 /// Of a table's current version.
 pub(crate) fn marks(records: &dyn Records, table: &Table) -> Result<MarkMap> {
-    if matches!(table.kind, TableKind::Imported(_)) {
+    if table.is_import() {
         return import_marks(records, table.id, table.version);
     }
     let held = summaries::current(records, table)?;
@@ -58,10 +60,8 @@ pub(crate) fn import_marks(
 fn reads_alike(old: &Table, new: &Table) -> bool {
     let [before, after] = [old, new].map(imported_columns);
     let is_integer = |it: &SourceColumn| {
-        it.ty
-            .trim_start_matches('U')
-            .strip_prefix("Int")
-            .is_some_and(|bits| bits.parse::<u8>().is_ok())
+        let bits = it.ty.trim_start_matches('U').strip_prefix("Int");
+        bits.is_some_and(|bits| bits.parse::<u8>().is_ok())
     };
     let is_kept = |column: &SourceColumn| {
         after.iter().filter(|it| it.name == column.name).any(|it| {
@@ -92,8 +92,7 @@ pub(crate) fn mark_import(txn: &mut Txn, old: &Table, new: &Table) -> Result<()>
             .map(|file| (file.blocks, file.version().into_owned(), file.bucket, file.key))
             .collect()
     };
-    let mut marks: MarkMap =
-        covered.ranges().iter().map(|it| (it.start..it.end, new.version.0)).collect();
+    let mut marks: MarkMap = spans(&covered).map(|it| (it, new.version.0)).collect();
     let mut follows_chain = false;
     if reads_alike(old, new) {
         let mut kept = marks::within(&import_marks(txn, old.id, old.version)?, &covered);
@@ -155,29 +154,25 @@ pub(crate) fn input(records: &dyn Records, pin: &TablePin, request: &Open) -> Re
         ancestry,
         span: None,
     };
-    if matches!(source.kind, TableKind::Imported(_)) {
+    if source.is_import() {
         return Ok(input(import_marks(records, pin.id, pin.version)?, Ancestry::default()));
     }
-    let history = History::load(records, pin.id)?;
     let is_update = source.name == *target;
     // Each bundle is marked with the rows that it read, and so is made again once those runs have replaced them.
     let ahead_of = request.remaking().map_or(&[][..], |it| &it.ahead_of);
-    let is_excused =
-        |it: &Leftover| is_update && it.is_of_an_update(&history) || ahead_of.contains(&it.run);
     // The inner error is the refusal.
     let read = |version| -> Result<Result<_>> {
-        let held = summaries::at(records, &source, version, bundles)?;
-        let bases = history.bases(&held);
-        let found = half_rewritten::leftovers(records, &history, &bases, version)?;
-        Ok(match found.iter().find(|it| !is_excused(it)) {
-            Some(leftover) => Err(leftover.refusal(&history, &source.name)),
-            None => Ok((held, bases)),
-        })
+        let rows = Pinned { version, ..Pinned::now(records, &source) }.rows(bundles)?;
+        let is_excused = |it: &Leftover| {
+            is_update && it.is_of_an_update(&rows.history) || ahead_of.contains(&it.run)
+        };
+        let found = half_rewritten::leftovers(&rows)?.into_iter().find(|it| !is_excused(it));
+        Ok(found.map(|it| it.refusal(&rows.history, &source.name)).map_or(Ok(rows), Err))
     };
-    let Ok((held, bases)) = read(pin.version)? else {
+    let Ok(rows) = read(pin.version)? else {
         return Err(read(source.version)?.err().unwrap_or(Problem::outdated(&pin.name)));
     };
-    let ancestry = ancestry::behind(records, &history, &bases)?;
+    let (ancestry, Rows { history, held, .. }) = (rows.ancestry()?, rows);
     if is_update {
         return Ok(input(history.marks(&held, Extent::maker), ancestry));
     }

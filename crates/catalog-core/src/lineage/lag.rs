@@ -3,22 +3,22 @@
 //! The present records show what is stale behind those inputs. Marks then lead to the runs that made
 //! those rows and the remake's, whatever has become of their tables since.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::{BundleSet, RunSeq, TableId, UnixMillis};
 
-use crate::lineage::applied::Applied;
-use crate::lineage::stale::Sources;
-use crate::lineage::{applied, inputs, stale};
-use crate::state::marks::Input;
+use crate::lineage::applied::{self, Applied};
+use crate::lineage::inputs;
+use crate::lineage::rows::Rows;
+use crate::lineage::stale::{self, Sources};
+use crate::state::keys;
+use crate::state::marks::{self, Input};
 use crate::state::records::{Dependence, Table};
 use crate::state::remakes::Remake;
 use crate::state::store::Typed;
 use crate::state::summaries::every_bundle;
 use crate::state::writers::Recipe;
-use crate::state::{keys, marks};
 use crate::{Records, Result};
 
 type Read = Vec<(Input, Scope)>;
@@ -51,15 +51,15 @@ impl Lag {
             };
             if scope.whole_for.is_some() {
                 let due = once_fresh(records, &table, &mut BTreeMap::new())?;
-                lacking = lacking.union(&due.difference(&marks::bundles_of(&input.marks.map())));
+                lacking = lacking.union(&due.difference(&input.bundles()));
             }
             walk.add(table.id, scope);
         }
-        let (mut sources, mut changed) = (Sources::at(records, BTreeMap::new()), Vec::new());
+        let (mut sources, mut changed) = (Sources::new(records), Vec::new());
         let (mut tables, mut clock) = (BTreeSet::new(), applied::clock(recipe, None));
         while let Some((id, scope)) = walk.pop() {
             tables.insert(id);
-            let applied = applied::present(records, &records.require(&keys::table(id))?)?;
+            let applied = Rows::present(records, &records.require(&keys::table(id))?)?.applied()?;
             let used = applied.iter().filter(|it| it.bundles.intersects(&scope.part));
             clock = used.filter_map(Applied::clock).chain(clock).min();
             for read in stale::direct(id, &applied) {
@@ -95,7 +95,7 @@ impl Lag {
             return Ok(self.bundles.clone());
         }
         for (input, scope) in later.iter().filter(|it| self.tables.contains(&it.0.id)) {
-            let added = marked(input, &scope.part.intersection(&self.lacking));
+            let added = input.bundles().intersection(&scope.part).intersection(&self.lacking);
             found = found.union(scope.reach(&added));
         }
         let ids = BTreeSet::from_iter(self.outdated.iter().map(|it| it.0.id));
@@ -104,18 +104,13 @@ impl Lag {
                 || own.name == its.name && !ids.contains(&its.id)
             {
                 let part = old.part.intersection(&new.part);
-                let either = marked(own, &part).union(&marked(its, &part));
+                let either = own.bundles().union(&its.bundles()).intersection(&part);
                 let changed = either.difference(&own.shared_with(its, &either));
                 found = found.union(&old.reach(&changed).intersection(new.reach(&changed)));
             }
         }
         Ok(found)
     }
-}
-
-/// Those of `bundles` that an input had.
-fn marked(input: &Input, bundles: &BundleSet) -> BundleSet {
-    marks::bundles_of(&input.marks.map()).intersection(bundles)
 }
 
 /// Adds all that the rows which were `read` had been made from, and finds the latest `now()` behind them.
@@ -129,12 +124,9 @@ fn with_origins(records: &dyn Records, mut read: Read) -> Result<(Read, Option<U
         }
         followed = read.len();
         let Some(((mark, table), scope)) = walk.pop() else { return Ok((read, clock)) };
-        if let Some(writer) = records.find(&keys::writer(table, mark))? {
-            clock = clock.max(writer.recipe().and_then(|it| applied::clock(it, None)));
-            read.extend(writer.recipe().into_iter().flat_map(|it| scope.inputs(it)));
-        } else if let Some(remake) = records.find(&keys::remake(table, mark))? {
-            clock = clock.max(applied::clock_of(&remake));
-            read.extend(remake.steps.iter().flat_map(|it| scope.inputs(&it.1)));
+        for step in applied::by(records, table, mark)? {
+            clock = clock.max(step.clock());
+            read.extend(scope.inputs(&step.recipe));
         }
     }
 }
@@ -145,13 +137,12 @@ fn once_fresh(
     table: &Table,
     known: &mut BTreeMap<TableId, BundleSet>,
 ) -> Result<BundleSet> {
-    let mut all = match known.entry(table.id) {
-        Entry::Occupied(known) => return Ok(known.get().clone()),
-        Entry::Vacant(place) => {
-            place.insert(marks::bundles_of(&inputs::marks(records, table)?)).clone()
-        }
-    };
-    let applied = applied::present(records, table)?;
+    if let Some(found) = known.get(&table.id) {
+        return Ok(found.clone());
+    }
+    let mut all = marks::bundles_of(&inputs::marks(records, table)?);
+    known.insert(table.id, all.clone());
+    let applied = Rows::present(records, table)?.applied()?;
     let recipes = applied.iter().unique_by(|it| it.run).map(|it| &it.recipe);
     for recipe in recipes.filter(|it| !it.is_update && !it.inputs.is_empty()) {
         let mut due = recipe.asked.as_ref().map_or_else(every_bundle, |it| it.blocks.clone());
@@ -187,9 +178,10 @@ impl Scope {
     }
 
     fn inputs(&self, recipe: &Recipe) -> Read {
-        let by_bundle = recipe.inputs.iter().map(|it| (it, false));
-        let all = by_bundle.chain(recipe.whole.iter().map(|it| (it, true)));
-        all.map(|(it, is_whole)| (it.clone(), self.through(&self.part, is_whole))).collect()
+        recipe
+            .reads()
+            .map(|(it, is_whole)| (it.clone(), self.through(&self.part, is_whole)))
+            .collect()
     }
 
     /// The run's bundles that these went into.

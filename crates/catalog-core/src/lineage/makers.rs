@@ -7,11 +7,11 @@ use crate::lineage::history::History;
 use crate::lineage::{ancestry, reach};
 use crate::state::ancestry::Ancestry;
 use crate::state::long_reads::long_read;
-use crate::state::marks::{Input, MarkMap, Marks, overlap};
+use crate::state::marks::{self, Input, MarkMap, Marks, overlap};
 use crate::state::records::{Job, Run};
 use crate::state::store::Typed;
 use crate::state::writers::Writer;
-use crate::state::{keys, load, marks};
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// The ancestry that `reader` would have found in other `bundles` of an input.

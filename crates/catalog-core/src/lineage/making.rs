@@ -2,16 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId};
 
+use crate::lineage::applied::{self, Applied};
 use crate::lineage::history::History;
-use crate::lineage::{applied, moves, provenance, whole};
+use crate::lineage::moves;
+use crate::lineage::pinned::Pinned;
+use crate::lineage::run_input::RunInput;
 use crate::state::provenance::Provenance;
-use crate::state::records::{Run, Table};
+use crate::state::records::Run;
 use crate::state::store::Typed;
-use crate::state::writers::{Recipe, is_one_function};
-use crate::state::{keys, load, marks, succession, summaries};
+use crate::state::summaries::{self, every_bundle};
+use crate::state::writers::is_one_function;
+use crate::state::{keys, load, marks, succession};
 use crate::{Records, Result};
 
 /// A table, and how it is read.
@@ -43,24 +48,25 @@ pub struct Made {
 impl Making {
     /// Of the `run` itself, without the runs beneath an update.
     pub fn of_run(records: &dyn Records, run: &Run) -> Result<Self> {
-        let (table, seq) = (run.opened.table, run.opened.seq);
-        let recipes = match records.find(&keys::remake(table, seq))? {
-            Some(remake) => remake.steps.into_iter().map(|it| it.1).collect(),
-            None => Vec::from_iter(
-                records.find(&keys::writer(table, seq))?.and_then(|it| it.recipe().cloned()),
-            ),
-        };
-        Ok(Self { is_update: run.builds_on_target(), ..Self::of_recipes(table, &recipes) })
+        let steps = applied::by(records, run.opened.table, run.opened.seq)?;
+        Ok(Self { is_update: run.builds_on_target(), ..Self::of_steps(run.opened.table, &steps) })
     }
 
-    pub fn of_recipes<'a>(table: TableId, recipes: impl IntoIterator<Item = &'a Recipe>) -> Self {
+    /// Of these `functions`, which read that `input` for a `target`.
+    pub(crate) fn planned(functions: Vec<String>, input: &RunInput, target: TableId) -> Self {
+        let others = input.tables().filter(|it| it.0.id() != target);
+        let sources = others.map(|(it, is_whole)| (Source { id: it.id(), is_whole }, it.version));
+        let is_update = input.sources.iter().any(|it| it.id() == target);
+        Self { functions, sources: sources.collect(), is_update }
+    }
+
+    fn of_steps<'a>(table: TableId, steps: impl IntoIterator<Item = &'a Applied>) -> Self {
         let mut all = Self::default();
-        for recipe in recipes {
+        for Applied { recipe, .. } in steps {
             all.functions.push(recipe.digest.clone());
-            for (inputs, is_whole) in [(&recipe.inputs, false), (&recipe.whole, true)] {
-                let others = inputs.iter().filter(|it| it.id != table);
-                all.sources.extend(others.map(|it| (Source { id: it.id, is_whole }, it.version)));
-            }
+            let others = recipe.reads().filter(|it| it.0.id != table);
+            all.sources
+                .extend(others.map(|(it, is_whole)| (Source { id: it.id, is_whole }, it.version)));
         }
         all
     }
@@ -105,7 +111,7 @@ impl Made {
         }
         let each = parts.into_iter().map(|bundles| {
             let own = || steps.iter().filter(|it| it.bundles.intersects(&bundles));
-            let making = Making::of_recipes(table, own().map(|it| &it.recipe));
+            let making = Making::of_steps(table, own());
             Self { making, since: own().map(|it| it.run).fold(seq, Ord::min), bundles }
         });
         Ok(each.collect())
@@ -127,11 +133,9 @@ impl Made {
             {
                 return Ok(None);
             }
-            for table in line {
-                let later = records.all(keys::writers_after(table, self.since))?;
-                if later.iter().any(|it| it.recipe().is_none()) {
-                    return Ok(None);
-                }
+            let later = line.into_iter().map(|it| records.all(keys::writers_after(it, self.since)));
+            if later.flatten_ok().process_results(|mut all| all.any(|it| it.recipe().is_none()))? {
+                return Ok(None);
             }
             all.insert(Source { id, ..*source });
         }
@@ -166,29 +170,24 @@ pub fn behind(
     reader: &Making,
     bundles: &BundleSet,
 ) -> Result<Provenance> {
-    let mut all = Provenance::default();
+    let (mut all, every) = (Provenance::default(), every_bundle());
     for &Source { id, is_whole } in sources {
-        let version = match reader.sources.iter().find(|it| it.0.id == id) {
-            Some((_, version)) => *version,
-            None => records.require(&keys::table(id))?.version,
+        let source = match reader.sources.iter().find(|it| it.0.id == id) {
+            Some((_, version)) => Pinned::load(records, (id, *version))?,
+            None => Pinned::now(records, &records.require(&keys::table(id))?),
         };
-        if is_whole {
-            whole::add_spanned(records, [(id, version)], &mut all)?;
-        } else {
-            let its = provenance::of_table(records, (id, version), bundles)?;
-            all.read.inherit(&its, bundles);
-            all.spanned.extend(&its.spanned, &summaries::every_bundle());
-        }
+        let (read, into) =
+            if is_whole { (&every, &mut all.spanned) } else { (bundles, &mut all.read) };
+        let its = source.provenance(read)?;
+        into.extend(&its.kept, read);
+        all.spanned.extend(&its.spanned, &every);
     }
     Ok(all)
 }
 
 /// The runs that have given a target its rows in these `bundles`, or may yet.
-pub fn makers(
-    records: &dyn Records,
-    target: &Table,
-    bundles: &BundleSet,
-) -> Result<Vec<(RunId, BundleSet)>> {
+pub(crate) fn makers(target: &Pinned, bundles: &BundleSet) -> Result<Vec<(RunId, BundleSet)>> {
+    let (records, target) = (target.records, &target.table);
     let mut held = summaries::held(records, target.id, bundles)?;
     let uses = records.all(keys::uses(target.id))?;
     let runs = records.find_many(uses.iter().map(|it| keys::run(&it.run)))?;

@@ -17,6 +17,8 @@ use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleSet, RunSeq};
 use crate::lineage::history::History;
 use crate::lineage::likeness::Likeness;
 use crate::lineage::reach;
+pub(crate) use crate::lineage::sets::onwards;
+use crate::lineage::sets::{covered, grouped, spans};
 use crate::state::marks::overlap;
 use crate::state::store::Typed;
 use crate::state::writers::{Recipe, Writer, hashes, is_one_build, is_one_function};
@@ -59,10 +61,6 @@ struct Standing<'a> {
     wrote: BundleSet,
     /// With the bundles that later runs wrote whole.
     replaced: BundleSet,
-}
-
-pub(crate) fn onwards(start: u64) -> BundleSet {
-    BundleSet::covering([BlockRange { start, end: u64::MAX }])
 }
 
 pub(crate) fn of(records: &dyn Records, history: &History) -> Result<Recipes> {
@@ -189,7 +187,7 @@ impl<'a> Claims<'a> {
             self.take_part(run, &asked);
         }
         // An update has built on whatever its bundles had.
-        ranges(wrote).for_each(|it| self.doubts.remove(it));
+        spans(wrote).for_each(|it| self.doubts.remove(it));
         if self.wrote.is_empty() || recipe.asked.is_none() || self.touches_the_end(run) {
             self.join_patches(run, &asked);
             self.reached = self.reached.max(last);
@@ -248,7 +246,7 @@ impl<'a> Claims<'a> {
         let is_sure =
             run.is_finished() || self.recipes.iter().all(|(_, it)| self.has_function(it, run));
         if !is_sure && !recipe.is_update {
-            self.doubts.extend(ranges(&first_to_ask).map(|it| (it, run.writer.seq)));
+            self.doubts.extend(spans(&first_to_ask).map(|it| (it, run.writer.seq)));
         }
         self.give(run, &first_to_ask.union(wrote));
         if has_the_end {
@@ -299,7 +297,7 @@ impl<'a> Claims<'a> {
             *its = its.difference(bundles);
             !its.is_empty()
         });
-        for blocks in ranges(bundles) {
+        for blocks in spans(bundles) {
             self.doubts.remove(blocks.clone());
             self.chosen.remove(blocks.clone());
             self.recipes.insert(blocks, vec![writer.seq]);
@@ -307,7 +305,7 @@ impl<'a> Claims<'a> {
     }
 
     fn put_on_top(&mut self, update: RunSeq, bundles: &BundleSet) {
-        for blocks in ranges(bundles) {
+        for blocks in spans(bundles) {
             let on_top = |(part, beneath)| (part, [&[update][..], beneath].concat());
             self.recipes.extend(self.within(&blocks).map(on_top).collect_vec());
         }
@@ -315,7 +313,7 @@ impl<'a> Claims<'a> {
 
     /// Puts in doubt those of `bundles` whose recipe lacks the run's function.
     fn contest(&mut self, run: &Standing, bundles: &BundleSet) {
-        for blocks in ranges(bundles) {
+        for blocks in spans(bundles) {
             let others = self.within(&blocks).filter(|(_, it)| !self.has_function(it, run));
             self.doubts.extend(others.map(|(part, _)| (part, run.writer.seq)).collect_vec());
         }
@@ -329,9 +327,9 @@ impl<'a> Claims<'a> {
         if (chosen.first(), chosen.last()) != (recipe.first(), recipe.last()) {
             return;
         }
-        let open = covered(&self.doubts).union(&covered(&self.chosen)).union(overrules);
+        let open = keys_of(&self.doubts).union(&keys_of(&self.chosen)).union(overrules);
         let bundles = bundles.difference(&self.taken().difference(&open));
-        for blocks in ranges(&bundles) {
+        for blocks in spans(&bundles) {
             self.doubts.remove(blocks.clone());
             self.chosen.insert(blocks.clone(), choice);
             self.recipes.insert(blocks, chosen.clone());
@@ -351,7 +349,7 @@ impl<'a> Claims<'a> {
     }
 
     fn taken(&self) -> BundleSet {
-        covered(&self.recipes)
+        keys_of(&self.recipes)
     }
 
     fn within(&self, blocks: &Range<u64>) -> impl Iterator<Item = (Range<u64>, &[RunSeq])> {
@@ -365,28 +363,19 @@ impl<'a> Claims<'a> {
             self.recipes.remove(blocks);
         }
         let unknown = |((claimed, rival), bundles)| Unknown { bundles, claimed, rival };
-        let unknown = grouped(doubted).into_iter().map(unknown).collect();
-        let chosen = self.chosen.into_iter().map(|(Range { start, end }, choice)| {
-            (choice.clone(), BundleSet::covering([BlockRange { start, end }]))
-        });
-        Recipes { bundles: grouped(self.recipes), unknown, chosen: chosen.collect(), unfinished }
+        let unknown = grouped(doubted.into_iter()).into_iter().map(unknown).collect();
+        let chosen = self.chosen.into_iter().map(|(span, it)| (it.clone(), covered([span])));
+        Recipes {
+            bundles: grouped(self.recipes.into_iter()),
+            unknown,
+            chosen: chosen.collect(),
+            unfinished,
+        }
     }
 }
 
-fn ranges(bundles: &BundleSet) -> impl Iterator<Item = Range<u64>> {
-    bundles.ranges().iter().map(|it| it.start..it.end)
-}
-
-fn covered<T>(map: &RangeMap<u64, T>) -> BundleSet {
-    BundleSet::covering(map.iter().map(|(&Range { start, end }, _)| BlockRange { start, end }))
-}
-
-fn grouped<T: Ord>(parts: impl IntoIterator<Item = (Range<u64>, T)>) -> BTreeMap<T, BundleSet> {
-    let mut all = BTreeMap::<_, Vec<_>>::new();
-    for (Range { start, end }, key) in parts {
-        all.entry(key).or_default().push(BlockRange { start, end });
-    }
-    all.into_iter().map(|(key, its)| (key, BundleSet::covering(its))).collect()
+fn keys_of<T>(map: &RangeMap<u64, T>) -> BundleSet {
+    covered(map.iter().map(|it| it.0.clone()))
 }
 
 /// A Python function's text does not name its sources.

@@ -9,12 +9,13 @@ use rebundle_model::{BUNDLE_BLOCKS, BundleSet, TableId};
 
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::history::{Bases, History};
+use crate::lineage::sets::united;
 use crate::lineage::{inputs, whole};
 use crate::state::marks::{Input, Marks};
 use crate::state::provenance::Holes;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
-use crate::state::{keys, versions};
+use crate::state::{keys, load, versions};
 use crate::{Records, Result};
 
 /// One for each run in `bases`, oldest first.
@@ -24,14 +25,14 @@ pub(crate) fn steps(
     bases: &Bases,
 ) -> Result<Vec<PlannedStep>> {
     let mut steps = Vec::new();
-    for Applied { run: seq, recipe, bundles, remake } in applied::of(records, history, bases)? {
-        let (writer, mut sources) = (history.get(seq), Vec::new());
+    for Applied { by: run, recipe, bundles, remake, .. } in applied::of(records, history, bases)? {
+        let (step, mut sources) = (remake.map_or(0, |it| it.1), Vec::new());
         for then in &recipe.inputs {
             sources.push((then.id, readable(records, history.table, then, &bundles)?));
         }
         let whole = recipe.whole.iter().map(|then| whole::readable(records, then));
         let whole = whole.flatten_ok().try_collect()?;
-        let (run, step) = remake.map_or((writer.run.clone(), 0), |(run, step, _)| (run, step));
+
         let columns = records.require(&keys::run(&run))?.opened.columns;
         let last_hole = Holes::of_run(records, &run)?.missing.ranges().last().copied();
         let until = last_hole.filter(|it| it.end % BUNDLE_BLOCKS == 0).map(|it| it.start);
@@ -48,10 +49,10 @@ fn readable(
     bundles: &BundleSet,
 ) -> Result<Readable> {
     let (mut repaired, mut versions, mut changed) = (Vec::new(), Vec::new(), bundles.clone());
-    if let Some(table) = records.find(&keys::table(then.id))?.filter(|it| it.retains(it.version)) {
+    if let Some(table) = load::whole_table(records, then.id)? {
         let is_retained = table.retains(then.version);
         // A target's present version has the repaired files. An import's may have other types.
-        if table.id != target && (!is_retained || matches!(table.kind, TableKind::Target(_))) {
+        if table.id != target && (!is_retained || !table.is_import()) {
             let now = Input { marks: Marks::of(&inputs::marks(records, &table)?), ..then.clone() };
             let same = then.shared_with(&now, bundles);
             changed = bundles.difference(&same);
@@ -63,7 +64,7 @@ fn readable(
             versions.push(ReadableVersion { pin, bundles: changed.clone() });
         }
     }
-    let exact = BundleSet::covering(versions.iter().flat_map(|it| it.bundles.ranges()).copied());
+    let exact = united(versions.iter().map(|it| &it.bundles));
     // An update's own rows come from the step before, and never from a table that has taken its name.
     if let Some(now) = then.table_now(records)?.filter(|it| ![it.id, then.id].contains(&target))
         && (now.id, now.version) != (then.id, then.version)

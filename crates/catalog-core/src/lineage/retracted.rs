@@ -1,23 +1,21 @@
 //! The blocks of a target that were made from retracted blocks, through any tables. No guard keeps them.
 
 use std::collections::BTreeSet;
-use std::iter::{once, zip};
+use std::iter::zip;
 
 use rebundle_model::census::Census;
-use rebundle_model::flow::Flow;
-use rebundle_model::table::TablePin;
-use rebundle_model::{BlockSet, BundleId, BundleSet, RunId, TableId};
+use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, RunId, TableId};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::lineage::provenance::followed;
-use crate::lineage::{coverage, ingredients};
-use crate::state::censuses::{CensusId, Stamps};
+use crate::lineage::ingredients;
+use crate::lineage::provenance::{self, followed};
+use crate::state::censuses::Stamps;
 use crate::state::long_reads::long_read;
-use crate::state::provenance::{Imports, Provenance, Voids};
-use crate::state::records::TableKind;
+use crate::state::provenance::{Imports, Provenance, State, Voids};
 use crate::state::retractions::{Retraction, Retractions};
 use crate::state::store::Typed;
-use crate::state::{keys, load, summaries};
+use crate::state::summaries::{self, every_bundle};
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// How many rows of these `bundles` retractions account for, once `run` has `made` others in their place.
@@ -28,12 +26,11 @@ pub(crate) fn rows(
 ) -> Result<u64> {
     let (held, mut size, mut imports) =
         (summaries::held(records, table, bundles)?, 0, BTreeSet::new());
-    for (maker, its) in summaries::by_maker(&held) {
-        let old = Provenance::of_run(records, maker)?;
-        let whole = || stamps(&old.spanned).map(|it| it.1.bundles().len()).sum::<u64>();
-        let is_local = since(records, stamps(&old.spanned), &summaries::every_bundle())?.is_empty();
-        size += behind(records, &old, &its)?.bundles().len() + if is_local { 0 } else { whole() };
-        imports.extend(old.imports().chain(old.spanned.iter()).map(|it| it.0));
+    for (old, its) in provenance::by_maker(records, &held)? {
+        let whole = || old.spanned.states().map(|it| it.1.bundles().len()).sum::<u64>();
+        size += behind(records, &old, &its)?.bundles().len()
+            + if is_local(records, &old)? { 0 } else { whole() };
+        imports.extend(old.all_imports().map(|it| it.0));
     }
     if size == 0 {
         return Ok(0);
@@ -41,13 +38,14 @@ pub(crate) fn rows(
     let count = |import| Ok(Retractions::load(records, import)?.count());
     let retractions = imports.into_iter().map(count).sum::<Result<usize>>()?;
     let digest = xxh3_128(format!("{held:?} {made:?}").as_bytes());
-    let (subject, owned) = (
-        ("retracted rows", run, digest, retractions),
-        (bundles.clone(), run.clone(), made.to_vec()),
-    );
-    long_read(records, size, subject, move |it| {
-        count_rows(it, (table, &owned.0), (&owned.1, &owned.2))
-    })
+    let (subject, bundles, id, made) =
+        (("retracted rows", run, digest, retractions), bundles.clone(), run.clone(), made.to_vec());
+    long_read(records, size, subject, move |it| count_rows(it, (table, &bundles), (&id, &made)))
+}
+
+/// Whether nothing has been retracted from what a run read whole.
+fn is_local(records: &dyn Records, run: &Provenance) -> Result<bool> {
+    Ok(since(records, run.spanned.states(), &every_bundle())?.is_empty())
 }
 
 fn count_rows(
@@ -65,8 +63,7 @@ fn count_rows(
     let (mut found, new) = (0, Provenance::of_run(records, run)?);
     for (maker, its) in summaries::by_maker(&summaries::held(records, table, bundles)?) {
         let old = Provenance::of_run(records, maker)?;
-        let own = behind(records, &old, &its)?.bundles();
-        let is_local = since(records, stamps(&old.spanned), &summaries::every_bundle())?.is_empty();
+        let (own, is_local) = (behind(records, &old, &its)?.bundles(), is_local(records, &old)?);
         let reached = if is_local { &own } else { &its };
         if reached.is_empty() {
             continue;
@@ -74,13 +71,10 @@ fn count_rows(
         let same = ingredients::of_run(records, run)?
             .shared_with(&ingredients::of_run(records, maker)?, reached);
         let of_bundle = |bundle| {
-            let (its, imports) = (BundleSet::from_iter([bundle]), old.imports());
-            let input = Input::count(records, imports.map(|it| (it.0, it.3)), &its)?;
-            Result::Ok((input, held_in(&its)?))
+            let its = BundleSet::from_iter([bundle]);
+            Result::Ok((Input::count(records, old.states(), &its)?, held_in(&its)?))
         };
-        if same.is_empty()
-            || new.only_grows
-            || !has_new_rows(records, &old.spanned, stamps(&new.spanned))?
+        if same.is_empty() || new.only_grows || !has_new_rows(records, &old.spanned, &new.spanned)?
         {
             // Where only the chain has changed, whatever is lost went with it.
             found += lost_in(&same)?;
@@ -91,8 +85,8 @@ fn count_rows(
                 let (input, rows) = of_bundle(bundle)?;
                 by_bundle += input.share_of(rows);
             }
-            for import in stamps(&old.spanned).filter(|_| !is_local) {
-                let input = Input::count(records, once(import), &summaries::every_bundle())?;
+            for import in old.spanned.states().filter(|_| !is_local) {
+                let input = Input::count(records, [import], &every_bundle())?;
                 by_whole += input.share_of(held_in(&same)?);
             }
             found += lost_in(&same)?.min(by_bundle.max(by_whole));
@@ -109,29 +103,6 @@ fn count_rows(
     Ok(found)
 }
 
-/// Whether new input can take none of the rows of a run with this `flow`, here or in any of these `tables`.
-pub(crate) fn only_grows(
-    records: &dyn Records,
-    tables: [&[TablePin]; 2],
-    flow: Option<&Flow>,
-) -> Result<bool> {
-    let mut only_grows = flow.is_some_and(|it| it.only_grows);
-    for pin in tables.into_iter().flatten() {
-        let table = coverage::retained(records, pin.id, pin.version)?;
-        if matches!(table.kind, TableKind::Target(_)) {
-            let held = summaries::at(records, &table, pin.version, &summaries::every_bundle())?;
-            for maker in summaries::by_maker(&held).into_keys() {
-                only_grows &= Provenance::of_run(records, maker)?.only_grows;
-            }
-        }
-    }
-    Ok(only_grows)
-}
-
-fn stamps(imports: &Imports) -> impl Iterator<Item = (TableId, &Stamps)> {
-    imports.iter().map(|(import, .., stamps)| (import, stamps))
-}
-
 /// The rows that were read of some imports.
 #[derive(Default)]
 struct Input {
@@ -143,7 +114,7 @@ impl Input {
     /// None counts as retracted unless all were counted.
     fn count<'a>(
         records: &dyn Records,
-        imports: impl Iterator<Item = (TableId, &'a Stamps)>,
+        imports: impl IntoIterator<Item = State<'a>>,
         bundles: &BundleSet,
     ) -> Result<Self> {
         let mut all = Self::default();
@@ -168,12 +139,12 @@ impl Input {
     }
 }
 
-fn census(
+pub(crate) fn census(
     records: &dyn Records,
-    (import, stamps): (TableId, &Stamps),
+    read: State,
     bundle: BundleId,
 ) -> Result<Option<Census>> {
-    stamps.at(bundle).map_or(Ok(None), |it| records.find(&keys::census(import, it.census, bundle)))
+    read.1.at(bundle).map_or(Ok(None), |it| records.find(&keys::census(read.0, it.census, bundle)))
 }
 
 /// The rows of each block that have not been retracted since a `census`.
@@ -185,14 +156,10 @@ fn left(retractions: &Retractions, bundle: BundleId, mut census: Census) -> Vec<
 }
 
 /// Whether the `new` imports have more than retractions have left of the `old` ones.
-fn has_new_rows<'a>(
-    records: &dyn Records,
-    old: &Imports,
-    new: impl Iterator<Item = (TableId, &'a Stamps)>,
-) -> Result<bool> {
-    for now @ (import, its) in new {
+fn has_new_rows(records: &dyn Records, old: &Imports, new: &Imports) -> Result<bool> {
+    for now @ (import, its) in new.states() {
         let retractions = Retractions::load(records, import)?;
-        for was in stamps(old).filter(|it| it.0 == import) {
+        for was in old.states_of(import) {
             for bundle in its.bundles().difference(&its.shared_with(was.1)).iter() {
                 let Some(now) = census(records, now, bundle)? else { return Ok(true) };
                 let was = census(records, was, bundle)?.unwrap_or_default();
@@ -211,17 +178,17 @@ pub(crate) fn behind(
     run: &Provenance,
     bundles: &BundleSet,
 ) -> Result<BlockSet> {
-    since(records, run.imports().map(|(import, .., stamps)| (import, stamps)), bundles)
+    since(records, run.states(), bundles)
 }
 
 /// In these `bundles` of some imports, since they had those stamps.
 pub(crate) fn since<'a>(
     records: &dyn Records,
-    imports: impl Iterator<Item = (TableId, &'a Stamps)>,
+    imports: impl IntoIterator<Item = State<'a>>,
     bundles: &BundleSet,
 ) -> Result<BlockSet> {
     let mut found = Vec::new();
-    for (import, stamps) in imports.filter(|_| !bundles.is_empty()) {
+    for (import, stamps) in imports.into_iter().filter(|_| !bundles.is_empty()) {
         let retractions = Retractions::load(records, import)?;
         // A retraction reaches as far as any stray block did.
         let reached = stamps.within(&retractions.bundles().intersection(bundles));
@@ -230,51 +197,46 @@ pub(crate) fn since<'a>(
             let mut found = Vec::new();
             for bundle in reached.bundles().iter() {
                 let census = census(records, (import, &reached), bundle)?;
-                found.extend_from_slice(
+                found.extend(
                     retractions.since(bundle, census.as_ref()).unwrap_or_default().ranges(),
                 );
             }
-            Ok(found)
+            Ok::<Vec<BlockRange>, _>(found)
         })?);
     }
     Ok(found.into())
 }
 
-/// The blocks of a bundle that were retracted from any of the `heirs` of an import since they had the rows
-/// of its `census`. A table is not made again when its source moves to an equal export, and so still names the old one.
-pub(crate) fn from_heirs(
+/// The blocks of a bundle that were retracted from the `heir` of an import since it had the rows that were `read`.
+/// A table is not made again when its source moves to an equal export, and so still names the old one.
+fn from_heir(
     records: &dyn Records,
-    heirs: impl IntoIterator<Item = TableId>,
-    (import, census): (TableId, CensusId),
+    heir: TableId,
+    read: State,
     bundle: BundleId,
 ) -> Result<BlockSet> {
-    let mut found = BlockSet::default();
-    for heir in heirs {
-        let retractions = Retractions::load(records, heir)?;
-        for former in retractions.standing().filter_map(|it| it.former.at(bundle)) {
-            let both = [(import, census), (heir, former.census)];
-            let censuses = records.find_many(both.map(|it| keys::census(it.0, it.1, bundle)))?;
-            let [Some(own), Some(its)] = &censuses[..] else { continue };
-            let mut rows = own.rows.unpack();
-            rows.truncate(rows.iter().rposition(|it| *it > 0).map_or(rows.len(), |it| it + 1));
-            let is_same = match &records
-                .find_many(both.map(|it| keys::block_hashes(it.0, it.1, bundle)))?[..]
-            {
-                [Some(own), Some(its)] => {
-                    own.orphaned_by(its).is_empty() && !own.confirmed_by(its).is_empty()
-                }
-                // Many datasets have one row in every block.
-                _ => rows.iter().any(|it| *it != 1),
-            };
-            if is_same && its.rows.unpack().starts_with(&rows) {
-                found = found.union(&retractions.since(bundle, Some(its)).unwrap_or_default());
-            }
+    let (retractions, mut found) = (Retractions::load(records, heir)?, BlockSet::default());
+    for former in retractions.standing().map(|it| (heir, &it.former)) {
+        let [Some(own), Some(its)] = [read, former].map(|it| it.1.at(bundle)) else { continue };
+        let both = [(read.0, own.census), (heir, its.census)];
+        let censuses = records.find_many(both.map(|it| keys::census(it.0, it.1, bundle)))?;
+        let [Some(own), Some(its)] = &censuses[..] else { continue };
+        let mut rows = own.rows.unpack();
+        rows.truncate(rows.iter().rposition(|it| *it > 0).map_or(rows.len(), |it| it + 1));
+        let hashes = records.find_many(both.map(|it| keys::block_hashes(it.0, it.1, bundle)))?;
+        let is_same = match &hashes[..] {
+            [Some(a), Some(b)] => a.orphaned_by(b).is_empty() && !a.confirmed_by(b).is_empty(),
+            // Many datasets have one row in every block.
+            _ => rows.iter().any(|it| *it != 1),
+        };
+        if is_same && its.rows.unpack().starts_with(&rows) {
+            found = found.union(&retractions.since(bundle, Some(its)).unwrap_or_default());
         }
     }
     Ok(found)
 }
 
-/// [Those](from_heirs) in these `bundles` of the `old` imports, under each that is no longer read there `now`, and
+/// [Those](from_heir) in these `bundles` of the `old` imports, under each that is no longer read there `now`, and
 /// under its heir. That is one of those `now`, or one that their `sources` follow.
 pub(crate) fn behind_heirs(
     records: &dyn Records,
@@ -287,23 +249,23 @@ pub(crate) fn behind_heirs(
     if old.iter().all(|it| unread(it.0).is_empty()) {
         return Ok(found);
     }
-    let mut heirs = followed::by_any(records, sources.iter().copied())?;
-    heirs.extend(now.iter().map(|it| it.0));
+    let mut heirs = followed::by_any(records, sources)?;
+    heirs.extend(now.ids());
     let present = |import| match load::whole_table(records, import)? {
         Some(it) => Stamps::load(records, import, it.version).map(|it| it.bundles()),
         None => Ok(summaries::every_bundle()),
     };
     for heir in heirs {
         let retracted = Retractions::load(records, heir)?.bundles().difference(&of(old, heir));
-        for (import, stamps) in stamps(old) {
+        for read @ (import, _) in old.states() {
             let mut reached = retracted.intersection(&unread(import));
             // A table between names the heir only in the bundles that it has made since, if in any.
             if !reached.is_empty() && (!of(now, import).is_empty() || of(now, heir).is_empty()) {
                 let unfollowed = present(heir)?.difference(&of(now, heir));
                 reached = reached.intersection(&present(import)?).difference(&unfollowed);
             }
-            for (bundle, stamp) in reached.iter().filter_map(|it| Some((it, stamps.at(it)?))) {
-                let blocks = from_heirs(records, [heir], (import, stamp.census), bundle)?;
+            for bundle in reached.iter() {
+                let blocks = from_heir(records, heir, read, bundle)?;
                 found.add(import, &blocks);
                 found.add(heir, &blocks);
             }
@@ -313,32 +275,24 @@ pub(crate) fn behind_heirs(
 }
 
 /// Those of `blocks` that no reorg has taken from an import since it had those stamps, declared or not.
-pub(crate) fn unforked(
-    records: &dyn Records,
-    read: (TableId, &Stamps),
-    blocks: &BlockSet,
-) -> Result<BlockSet> {
+pub(crate) fn unforked(records: &dyn Records, read: State, blocks: &BlockSet) -> Result<BlockSet> {
     without(records, read, blocks, Retraction::taken)
 }
 
 /// With those that came again as they were.
-pub(crate) fn unchanged(
-    records: &dyn Records,
-    read: (TableId, &Stamps),
-    blocks: &BlockSet,
-) -> Result<BlockSet> {
+pub(crate) fn unchanged(records: &dyn Records, read: State, blocks: &BlockSet) -> Result<BlockSet> {
     without(records, read, blocks, Retraction::changed)
 }
 
 /// Those of its blocks that have been [revised](Retraction::revised) since.
-pub(crate) fn revised(records: &dyn Records, read: (TableId, &Stamps)) -> Result<BlockSet> {
+pub(crate) fn revised(records: &dyn Records, read: State) -> Result<BlockSet> {
     let all = BlockSet::from(&read.1.bundles());
     Ok(all.difference(&without(records, read, &all, |it| it.revised.clone())?))
 }
 
 fn without(
     records: &dyn Records,
-    read @ (import, stamps): (TableId, &Stamps),
+    read @ (import, stamps): State,
     blocks: &BlockSet,
     gone: fn(&Retraction) -> BlockSet,
 ) -> Result<BlockSet> {

@@ -9,9 +9,9 @@ use rebundle_model::schema::{Column, ColumnKind, ColumnType};
 use rebundle_model::{BundleId, BundleSet, RunId, RunSeq, TableId};
 
 use crate::lineage::{applied, copies};
-use crate::state::marks::MarkMap;
+use crate::state::load;
+use crate::state::marks::{self, MarkMap};
 use crate::state::provenance::Holes;
-use crate::state::{load, marks};
 use crate::{Records, Result};
 
 /// A table, and the marks that it had at some time.

@@ -4,25 +4,29 @@
 //! it was then published over also inherits that one's, whose own records will be purged.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::rc::Rc;
 
 use itertools::iproduct;
 use rebundle_model::api::undo::Stale;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, RunSeq, TableId, TableName};
 
-use crate::lineage::applied::{self, Applied};
+use crate::lineage::applied::Applied;
+use crate::lineage::cache::Cache;
 use crate::lineage::ends::pruned;
-use crate::lineage::history::{Bases, History};
+use crate::lineage::history::History;
+use crate::lineage::rows::Rows;
 use crate::lineage::same_rows::Digests;
-use crate::lineage::{ancestry, half_rewritten, inputs};
+use crate::lineage::sets::{blocks_before, united};
+use crate::lineage::{half_rewritten, inputs};
 use crate::state::ancestry::{Ancestry, unite};
-use crate::state::marks::{Input, MarkMap, Marks};
-use crate::state::records::{Dependence, Inherited, Table, TableKind};
+use crate::state::marks::{self, Input, MarkMap, Marks};
+use crate::state::records::{Dependence, Inherited, Table};
 use crate::state::store::Typed;
+use crate::state::summaries::{self, every_bundle};
 use crate::state::txn::Txn;
 use crate::state::writers::{Recipe, Writer};
-use crate::state::{keys, load, marks, summaries};
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// From each reason to the bundles that it makes stale.
@@ -32,21 +36,16 @@ pub(crate) type Causes = BTreeMap<String, BundleSet>;
 pub(crate) fn direct(table: TableId, applied: &[Applied]) -> Vec<Dependence> {
     let mut all = Vec::new();
     for Applied { recipe, bundles, .. } in applied {
-        for (inputs, is_whole) in [(&recipe.inputs, false), (&recipe.whole, true)] {
-            let others = inputs.iter().filter(|it| it.id != table);
-            let others = others.map(|it| Input { ancestry: Ancestry::default(), ..it.clone() });
-            all.extend(others.map(|input| Dependence {
-                bundles: bundles.clone(),
-                input,
-                is_whole,
-            }));
+        for (it, is_whole) in recipe.reads().filter(|it| it.0.id != table) {
+            let input = Input { ancestry: Ancestry::default(), ..it.clone() };
+            all.push(Dependence { bundles: bundles.clone(), input, is_whole });
         }
     }
     all
 }
 
 pub(crate) fn direct_of(records: &dyn Records, table: &Table) -> Result<Vec<Dependence>> {
-    Ok(direct(table.id, &applied::present(records, table)?))
+    Ok(direct(table.id, &Rows::present(records, table)?.applied()?))
 }
 
 /// What `dependence` comes to, once the table that it names has given way to its heir.
@@ -66,14 +65,12 @@ pub(crate) fn bequest(records: &dyn Records, table: &Table) -> Result<Inherited>
         inputs.extend(inherited.is_none_or(|it| it.is_between).then_some(dependence));
     }
     // A source that has been made again from this very table has no change that this one lacks.
-    let (mut sources, mut made_from_it) = (Sources::new(records), BTreeMap::new());
+    let (mut sources, made_from_it) = (Sources::new(records), Cache::default());
     for dependence in &mut inputs {
         let now = sources.table(&dependence.input)?.filter(|it| it.id == dependence.input.id);
         let Some(now) = now else { continue };
-        let remade = match made_from_it.entry(now.id) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => place.insert(ancestry::of(records, &now)?.made_from(table.id)),
-        };
+        let remade = made_from_it
+            .get(&now.id, || Ok(Rows::present(records, &now)?.ancestry()?.made_from(table.id)))?;
         if !remade.is_empty() {
             let remade = remade.intersection(&sources.changed(dependence, &now)?);
             dependence.bundles = dependence.bundles.difference(&remade);
@@ -124,14 +121,11 @@ fn legacy(
     } else {
         for dependence in direct_of(records, &table)? {
             if let Some(older) = legacy(records, heir, &dependence.input, seen)? {
-                let kept = match &mut found {
-                    Some(kept) => kept,
-                    None => {
-                        let (marks, inputs) = (inputs::marks(records, &table)?, Vec::new());
-                        let (table, marks) = (table.id, Marks::of(&marks));
-                        found.insert(Inherited { table, marks, inputs, is_between: true })
-                    }
-                };
+                if found.is_none() {
+                    let (marks, inputs) = (Marks::of(&inputs::marks(records, &table)?), Vec::new());
+                    found = Some(Inherited { table: table.id, marks, inputs, is_between: true });
+                }
+                let kept = found.as_mut().expect("it was just made");
                 kept.inputs.extend(through(&dependence, &older));
                 kept.inputs.extend((!older.is_between).then_some(dependence));
             }
@@ -147,17 +141,10 @@ pub(crate) fn successor(records: &dyn Records, table: &Table) -> Result<Option<T
     run.map(|run| Ok(load::run(records, run)?.opened.table)).transpose()
 }
 
-/// The bundles of a target that are half rewritten, or whose inputs have changed. `bases` are of
-/// all that it has.
-pub(crate) fn stale(
-    records: &dyn Records,
-    table: &Table,
-    history: &History,
-    bases: &Bases,
-) -> Result<Vec<Stale>> {
-    let applied = applied::of(records, history, bases)?;
-    let mut causes = outdated(&mut Sources::new(records), table, history, &applied)?;
-    for leftover in half_rewritten::leftovers(records, history, bases, table.version)? {
+/// The bundles of a target that are half rewritten, or whose inputs have changed. `rows` are all that it has.
+pub(crate) fn stale(rows @ Rows { table, history, .. }: &Rows) -> Result<Vec<Stale>> {
+    let mut causes = outdated(&mut Sources::new(rows.records), table, history, &rows.applied()?)?;
+    for leftover in half_rewritten::leftovers(rows)? {
         for (_, its) in causes.iter_mut().filter(|(cause, _)| cause.ends_with(OTHER_MEANING)) {
             *its = its.difference(&leftover.bundles);
         }
@@ -171,8 +158,7 @@ const OTHER_MEANING: &str = "the same function may give other rows in this one";
 /// The bundles that have no other cause than [`other_meanings`].
 pub(crate) fn only_for_meaning(causes: &Causes) -> BundleSet {
     let of = |meaning| {
-        let its = causes.iter().filter(move |it| it.0.ends_with(OTHER_MEANING) == meaning);
-        BundleSet::covering(its.flat_map(|it| it.1.ranges()).copied())
+        united(causes.iter().filter(|it| it.0.ends_with(OTHER_MEANING) == meaning).map(|it| it.1))
     };
     of(true).difference(&of(false))
 }
@@ -205,42 +191,41 @@ pub(crate) fn outdated(
         // What was inherited has been followed to its end already.
         if pending.len() < own {
             own = pending.len();
-            if now.as_ref().is_some_and(|it| it.id == table.id)
-                && inherited.iter().all(|it| it.table != input.id)
-            {
+            let old = inherited.iter().find(|it| it.table == input.id);
+            if old.is_none() && now.as_ref().is_some_and(|it| it.id == table.id) {
                 note(reason("was an earlier table, whose own sources are unknown"), bundles);
             }
-            if let Some(old) = inherited.iter().find(|it| it.table == input.id) {
+            if let Some(old) = old {
                 // Bundles that were made from other rows of that table owe nothing to these.
                 let changed = dependence.changed(&old.marks.map());
                 let same =
                     Dependence { bundles: bundles.difference(&changed), ..dependence.clone() };
                 pending.extend(through(&same, old));
                 if !old.is_between {
-                    let changed = match load::whole_table(records, input.id)?
-                        .filter(|it| it.retired.is_none())
-                    {
-                        Some(alive) => sources.changed(&dependence, &alive)?,
-                        None => changed,
-                    };
+                    let alive =
+                        load::whole_table(records, input.id)?.filter(|it| it.retired.is_none());
+                    let changed =
+                        alive.map_or(Ok(changed), |it| sources.changed(&dependence, &it))?;
                     note(reason("has changed"), &changed);
                     continue;
                 }
             }
         }
-        match now {
-            None => note(reason("has been dropped"), bundles),
-            Some(now) if now.id == table.id => {
-                if let Some(old) =
-                    load::whole_table(records, input.id)?.filter(|it| it.id != table.id)
-                {
-                    note(reason("has changed"), &sources.changed(&dependence, &old)?);
-                }
+        let (change, now) = match now {
+            Some(it) if it.id == table.id => (
+                "has changed",
+                load::whole_table(records, input.id)?.filter(|it| it.id != table.id),
+            ),
+            Some(it) => {
+                (if it.id == input.id { "has changed" } else { "has been replaced" }, Some(it))
             }
-            Some(now) if now.id != input.id => {
-                note(reason("has been replaced"), &sources.changed(&dependence, &now)?);
+            None => {
+                note(reason("has been dropped"), bundles);
+                continue;
             }
-            Some(now) => note(reason("has changed"), &sources.changed(&dependence, &now)?),
+        };
+        if let Some(now) = now {
+            note(reason(change), &sources.changed(&dependence, &now)?);
         }
     }
     // A remake read what stood for its run's source then. A restore can put another in that place.
@@ -259,7 +244,7 @@ pub(crate) fn outdated(
         }
     }
     // Or the table could stay half rewritten after every refresh.
-    for leftover in half_rewritten::moved::to_remake(records, history, applied)? {
+    for leftover in half_rewritten::moved::to_remake(records, applied)? {
         let left = causes.values().fold(leftover.bundles.clone(), |left, it| left.difference(it));
         unite(&mut causes, leftover.reason(history), &left);
     }
@@ -274,24 +259,11 @@ pub(crate) fn excuse(causes: &mut Causes, bundles: &BundleSet) {
     });
 }
 
-/// Those of `bundles` in which that version of a target has the rows that the present imports would give it.
-pub(crate) fn fresh(
-    records: &dyn Records,
-    (id, version): (TableId, TableVersion),
-    bundles: &BundleSet,
-) -> Result<BundleSet> {
-    let is_present = |it: &Table| it.version == version && matches!(it.kind, TableKind::Target(_));
-    let Some(table) = load::table_with_id(records, id)?.filter(is_present) else {
-        return Ok(BundleSet::default());
-    };
-    Ok(bundles.difference(&outdated_through(
-        &mut Sources::new(records),
-        &table,
-        &mut BTreeMap::new(),
-    )?))
+/// The bundles of a table that are [`outdated`], or were made from any that are.
+pub(crate) fn through_any(records: &dyn Records, table: &Table) -> Result<BundleSet> {
+    outdated_through(&mut Sources::new(records), table, &mut BTreeMap::new())
 }
 
-/// The bundles of a table that are [`outdated`], or were made from any that are.
 fn outdated_through(
     sources: &mut Sources,
     table: &Table,
@@ -302,20 +274,17 @@ fn outdated_through(
     }
     // Nothing in a cycle counts as fresh.
     known.insert(table.id, summaries::every_bundle());
-    let (records, history) = (sources.records, History::load(sources.records, table.id)?);
-    let applied =
-        applied::of(records, &history, &history.bases(&summaries::current(records, table)?))?;
-    let causes = outdated(sources, table, &history, &applied)?;
-    let mut found = BundleSet::covering(causes.values().flat_map(BundleSet::ranges).copied());
-    let is_between = |it: &Table| it.id != table.id && matches!(it.kind, TableKind::Target(_));
+    let rows = Rows::present(sources.records, table)?;
+    let applied = rows.applied()?;
+    let mut found = united(outdated(sources, table, &rows.history, &applied)?.values());
     for Dependence { bundles, input, is_whole } in direct(table.id, &applied) {
-        let Some(source) = sources.table(&input)?.filter(is_between) else { continue };
-        let its = outdated_through(sources, &source, known)?;
-        found = found.union(&if is_whole && !its.is_empty() {
-            bundles
-        } else {
-            bundles.intersection(&its)
-        });
+        if let Some(source) =
+            sources.table(&input)?.filter(|it| it.id != table.id && !it.is_import())
+        {
+            let its = outdated_through(sources, &source, known)?;
+            let its = if is_whole && !its.is_empty() { every_bundle() } else { its };
+            found = found.union(&bundles.intersection(&its));
+        }
     }
     known.insert(table.id, found.clone());
     Ok(found)
@@ -351,13 +320,13 @@ pub(crate) struct Sources<'a> {
     /// Imports to take at these versions instead.
     pinned: BTreeMap<TableId, TableVersion>,
     digests: Digests,
-    tables: BTreeMap<(TableName, TableId), Option<Table>>,
-    marks: BTreeMap<TableId, MarkMap>,
-    kept_from: BTreeMap<TableId, u64>,
+    tables: Cache<(TableName, TableId), Option<Table>>,
+    marks: Cache<TableId, MarkMap>,
+    kept_from: Cache<TableId, u64>,
 }
 
 impl<'a> Sources<'a> {
-    fn new(records: &'a dyn Records) -> Self {
+    pub fn new(records: &'a dyn Records) -> Self {
         Self::at(records, BTreeMap::new())
     }
 
@@ -366,35 +335,27 @@ impl<'a> Sources<'a> {
         Self { records, pinned, digests, tables, marks, kept_from }
     }
 
-    pub fn table(&mut self, input: &Input) -> Result<Option<Table>> {
-        Ok(match self.tables.entry((input.name.clone(), input.id)) {
-            Entry::Occupied(known) => known.get().clone(),
-            Entry::Vacant(place) => {
-                let pinned = |it: Table| Table {
-                    version: *self.pinned.get(&it.id).unwrap_or(&it.version),
-                    ..it
-                };
-                place.insert(input.table_now(self.records)?.map(pinned)).clone()
-            }
-        })
+    pub fn table(&self, input: &Input) -> Result<Option<Table>> {
+        let pinned =
+            |it: Table| Table { version: *self.pinned.get(&it.id).unwrap_or(&it.version), ..it };
+        let load = || Ok(input.table_now(self.records)?.map(pinned));
+        Ok(Rc::unwrap_or_clone(self.tables.get(&(input.name.clone(), input.id), load)?))
     }
 
-    /// The block before which the table that would now be read has been pruned.
-    pub fn kept_from(&mut self, input: &Input) -> Result<u64> {
-        let Some(Table { id, kind: TableKind::Imported(_), .. }) = self.table(input)? else {
-            return Ok(0);
+    /// The bundles that have been pruned from the table that would now be read.
+    pub fn pruned(&self, input: &Input) -> Result<BundleSet> {
+        let Some(Table { id, .. }) = self.table(input)?.filter(Table::is_import) else {
+            return Ok(BundleSet::default());
         };
-        Ok(match self.kept_from.entry(id) {
-            Entry::Occupied(known) => *known.get(),
-            Entry::Vacant(place) => *place.insert(pruned::kept_from(self.records, id)?),
-        })
+        Ok(blocks_before(*self.kept_from.get(&id, || pruned::kept_from(self.records, id))?)
+            .bundles())
     }
 
     /// A table that is gone, with nothing in its place, has not changed.
     pub fn changed_since(&mut self, dependence: &Dependence) -> Result<BundleSet> {
         let now = self.table(&dependence.input)?;
         let changed = now.map_or(Ok(BundleSet::default()), |it| self.changed(dependence, &it))?;
-        Ok(changed.difference(&pruned::before(self.kept_from(&dependence.input)?)))
+        Ok(changed.difference(&self.pruned(&dependence.input)?))
     }
 
     /// `now` is the table that `dependence` read, or has taken its place.
@@ -403,17 +364,14 @@ impl<'a> Sources<'a> {
         if (now.id, now.version) == (input.id, input.version) {
             return Ok(BundleSet::default());
         }
-        let present = match self.marks.entry(now.id) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => place.insert(inputs::marks(self.records, now)?),
-        };
+        let present = &*self.marks.get(&now.id, || inputs::marks(self.records, now))?;
         let suspect =
             if now.id == input.id { dependence.changed(present) } else { bundles.clone() };
-        if suspect.is_empty() || matches!(now.kind, TableKind::Imported(_)) {
+        if suspect.is_empty() || now.is_import() {
             return Ok(suspect);
         }
         let then = &input.marks.map();
-        let both = [(input.id, then), (now.id, &*present)];
+        let both = [(input.id, then), (now.id, present)];
         if !is_whole {
             return Ok(suspect.difference(&self.digests.same(self.records, both, &suspect)?));
         }

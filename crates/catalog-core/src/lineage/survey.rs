@@ -4,22 +4,22 @@
 use std::collections::BTreeSet;
 use std::iter::zip;
 
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use rebundle_model::census::Census;
-use rebundle_model::{BlockSet, BundleId, BundleSet, TableId};
+use rebundle_model::{BlockSet, BundleSet, TableId};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::lineage::coverage;
 use crate::lineage::making::{Making, Source};
+use crate::lineage::pinned::Pinned;
 use crate::lineage::provenance::followed;
-use crate::lineage::{coverage, provenance};
+use crate::lineage::sets::{pages, united};
 use crate::state::censuses::{Stamps, Trust};
 use crate::state::long_reads::long_read;
-use crate::state::provenance::{Imports, Provenance};
-use crate::state::records::{Table, TableKind};
+use crate::state::provenance::{Imports, Provenance, State};
 use crate::state::store::Typed;
 use crate::state::summaries::every_bundle;
 use crate::state::survey::{Lag, Survey};
-use crate::state::thresholds::lowered;
 use crate::state::{imports, keys, load};
 use crate::{Records, Result};
 
@@ -35,13 +35,12 @@ pub fn of_sources(
 ) -> Result<Survey> {
     let mut survey = Survey::default();
     for (&Source { id, is_whole }, &version) in &making.sources {
-        let table = Table { version, ..coverage::retained(records, id, version)? };
-        if matches!(table.kind, TableKind::Imported(_)) {
+        let table = Pinned::load(records, (id, version))?;
+        if table.table.is_import() {
             continue;
         }
         let read = if is_whole { every_bundle() } else { bundles.clone() };
-        let its = provenance::of_table(records, (id, version), &read)?;
-        let source = Derived { records, table: &table, its: &its, read: &read };
+        let source = Derived { its: table.provenance(&read)?, table, read };
         let missing = if is_whole { &BlockSet::default() } else { missing };
         source.survey(Way::Own { is_whole }, missing, &mut survey)?;
         source.survey(Way::Spanned, &BlockSet::default(), &mut survey)?;
@@ -52,7 +51,7 @@ pub fn of_sources(
 /// Those of the imports that are read `whole` whose files vouch for all of them. It skips the declared ones.
 pub fn vouched(records: &dyn Records, whole: &Imports) -> Result<BTreeSet<TableId>> {
     let mut all = BTreeSet::new();
-    for import in whole.iter().map(|it| it.0).unique() {
+    for import in whole.ids() {
         if !load::declarations(records, import)?.complete && is_vouched(records, import, whole)? {
             all.insert(import);
         }
@@ -62,10 +61,9 @@ pub fn vouched(records: &dyn Records, whole: &Imports) -> Result<BTreeSet<TableI
 
 /// A target, with the provenance of the bundles that are `read`.
 struct Derived<'a> {
-    records: &'a dyn Records,
-    table: &'a Table,
-    its: &'a Provenance,
-    read: &'a BundleSet,
+    table: Pinned<'a>,
+    its: Provenance,
+    read: BundleSet,
 }
 
 /// How an import is behind a derived source.
@@ -79,18 +77,18 @@ enum Way {
 
 impl Derived<'_> {
     fn survey(&self, way: Way, missing: &BlockSet, survey: &mut Survey) -> Result<()> {
-        let (records, is_whole) = (self.records, way != Way::Own { is_whole: false });
+        let (records, is_whole) = (self.table.records, way != Way::Own { is_whole: false });
         let all = if way == Way::Spanned { &self.its.spanned } else { &self.its.kept };
-        for (import, .., stamps) in all.iter() {
+        for (import, stamps) in all.states() {
             let follows =
-                |id| followed::by_any(records, [self.table.id]).map(|it| it.contains(&id));
+                |id| followed::by_any(records, &[self.table.id()]).map(|it| it.contains(&id));
             let replacer = match imports::replacer(records, import)? {
                 Some(it) if !follows(import)? => Some(it),
                 Some(_) | None => None,
             };
             survey.replacers.extend(replacer.iter().map(|it| (import, it.id)));
             let lag = |bundles: BundleSet| Lag {
-                source: self.table.id,
+                source: self.table.id(),
                 source_name: self.table.name.clone(),
                 import,
                 is_whole,
@@ -118,7 +116,7 @@ impl Derived<'_> {
                 [(import, stamps.within(&changed.intersection(&stale))), (now.id, present.clone())];
             let [amid, beyond] = gains(records, sides, missing)?;
             // Where it is fresh and has another import's rows, it has moved to that one.
-            let moved = all.iter().fold(BundleSet::default(), |all, it| all.union(&it.3.bundles()));
+            let moved = united(all.states().map(|it| it.1.bundles()));
             let absent = absent.difference(&moved.difference(&stale));
             let bundles = amid.union(&beyond).union(&absent);
             let outdated = match is_whole && !amid.is_empty() {
@@ -140,12 +138,12 @@ impl Derived<'_> {
 
     /// Those of an import's `bundles` of which the table has what a refresh would give it.
     fn fresh(&self, way: Way, bundles: &BundleSet, present: &Stamps) -> Result<BundleSet> {
-        let pin = (self.table.id, self.table.version);
         if way != Way::Spanned {
-            return provenance::fresh(self.records, pin, bundles, present);
+            return self.table.fresh(bundles, present);
         }
-        let held = coverage::at(self.records, self.table, pin.1, self.read)?.blocks.bundles();
-        let is_fresh = provenance::fresh(self.records, pin, &held, present)? == held;
+        let Pinned { records, table, version, .. } = &self.table;
+        let held = coverage::at(*records, table, *version, &self.read)?.blocks.bundles();
+        let is_fresh = self.table.fresh(&held, present)? == held;
         Ok(if is_fresh { bundles.clone() } else { BundleSet::default() })
     }
 }
@@ -161,9 +159,9 @@ fn gains(
     let subject = ("gains", xxh3_128(format!("{sides:?} {missing:?}").as_bytes()));
     long_read(records, 2 * bundles.len(), subject, move |records| {
         let (mut amid, mut beyond) = (Vec::new(), Vec::new());
-        for bundles in bundles.iter().collect_vec().chunks(lowered(BUNDLES_PER_READ)) {
-            let [was, is] = sides.each_ref().map(|it| censuses(records, it.0, &it.1, bundles));
-            for (&bundle, (was, is)) in zip(bundles, zip(was?, is?)) {
+        for page in pages(&bundles, BUNDLES_PER_READ) {
+            let [was, is] = sides.each_ref().map(|it| censuses(records, (it.0, &it.1), &page));
+            for (bundle, was, is) in izip!(page.iter(), was?, is?) {
                 let Some((was, is)) = was.zip(is) else {
                     // Files that were never counted may have had any rows.
                     amid.push(bundle);
@@ -185,31 +183,27 @@ fn gains(
 /// In all its states among these `imports`.
 fn is_vouched(records: &dyn Records, import: TableId, imports: &Imports) -> Result<bool> {
     let all = imports.bundles_of(import);
-    for (.., stamps) in imports.iter().filter(|it| it.0 == import) {
-        let open = stamps.within(&stamps.bundles().difference(&stamps.with_trust(Trust::Vouched)));
-        let ends = coverage::ends(&all);
-        let are_complete = move |records: &dyn Records, bundles: &[BundleId], open: &Stamps| {
-            let each = zip(bundles, censuses(records, import, open, bundles)?);
-            Result::Ok(each.into_iter().all(|(bundle, census)| {
-                // Only where the import begins or ends may it lack blocks.
-                let lacking = BlockSet::from_iter(ends.contains(*bundle).then(|| bundle.blocks()));
-                census.is_some_and(|it| it.is_complete(*bundle, &lacking))
-            }))
-        };
-        let bundles = open.bundles().iter().collect_vec();
-        // An export that nothing vouches for shows that at once, and needs no long read.
-        let (first, size) = (bundles.len().min(2), bundles.len() as u64);
-        if !are_complete(records, &bundles[..first], &open)? {
-            return Ok(false);
-        }
+    for (_, stamps) in imports.states_of(import) {
+        let mut rest = stamps.bundles().difference(&stamps.with_trust(Trust::Vouched));
+        let (open, ends, size) = (stamps.within(&rest), coverage::ends(&all), rest.len());
         let subject = ("vouched", import, xxh3_128(format!("{open:?} {all:?}").as_bytes()));
-        let rest = move |records: &dyn Records| {
-            let chunks = bundles[first..].chunks(lowered(BUNDLES_PER_READ));
-            chunks
-                .map(|it| are_complete(records, it, &open))
-                .process_results(|mut it| it.all(|it| it))
+        let are_complete = move |records: &dyn Records, page: BundleSet| {
+            Result::Ok(zip(page.iter(), censuses(records, (import, &open), &page)?).all(
+                |(bundle, census)| {
+                    // Only where the import begins or ends may it lack blocks.
+                    let lacking =
+                        BlockSet::from_iter(ends.contains(bundle).then(|| bundle.blocks()));
+                    census.is_some_and(|it| it.is_complete(bundle, &lacking))
+                },
+            ))
         };
-        if !long_read(records, size, subject, rest)? {
+        // An export that nothing vouches for shows that at once, and needs no long read.
+        let is_vouched = are_complete(records, rest.take_first(2))?
+            && long_read(records, size, subject, move |records| {
+                let each = pages(&rest, BUNDLES_PER_READ).map(|it| are_complete(records, it));
+                each.process_results(|mut all| all.all(|it| it))
+            })?;
+        if !is_vouched {
             return Ok(false);
         }
     }
@@ -219,10 +213,9 @@ fn is_vouched(records: &dyn Records, import: TableId, imports: &Imports) -> Resu
 /// One for each of these `bundles`, which all have a stamp.
 fn censuses(
     records: &dyn Records,
-    import: TableId,
-    stamps: &Stamps,
-    bundles: &[BundleId],
+    read: State,
+    bundles: &BundleSet,
 ) -> Result<Vec<Option<Census>>> {
-    let key = |it: &BundleId| keys::census(import, stamps.at(*it).expect("it has one").census, *it);
+    let key = |it| keys::census(read.0, read.1.at(it).expect("it has one").census, it);
     records.find_many(bundles.iter().map(key))
 }

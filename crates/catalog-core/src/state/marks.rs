@@ -94,6 +94,11 @@ impl Input {
         self.span.unwrap_or(BlockRange { start: 0, end: u64::MAX })
     }
 
+    /// Those that the table had.
+    pub(crate) fn bundles(&self) -> BundleSet {
+        bundles_of(&self.marks.map())
+    }
+
     pub fn mark_of(&self, bundle: BundleId) -> Option<u64> {
         let (block, Marks(marks)) = (bundle.first_block(), &self.marks);
         let next = marks.get(marks.partition_point(|it| it.blocks.end <= block))?;

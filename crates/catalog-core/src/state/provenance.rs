@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::state::censuses::{Stamp, Stamps};
+use crate::state::censuses::Stamps;
 use crate::state::keys;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
@@ -188,9 +188,14 @@ impl Provenance {
         own.chain(self.spanned.iter()).map(|it| it.0)
     }
 
-    /// All that a bundle's rows were made from.
-    pub fn at(&self, bundle: BundleId) -> Vec<Reading> {
-        self.within(&BundleSet::from_iter([bundle])).at(bundle)
+    pub(crate) fn states(&self) -> impl Iterator<Item = State<'_>> {
+        self.kept.states().chain(self.read.states())
+    }
+
+    /// Those of an import that were read by the bundle.
+    pub(crate) fn blocks_of(&self, import: TableId) -> BlockSet {
+        let bundles = self.kept.bundles_of(import).union(&self.read.bundles_of(import));
+        BlockSet::from(&bundles).difference(&self.unread.of([&import]))
     }
 
     pub fn within(&self, bundles: &BundleSet) -> Imports {
@@ -203,6 +208,9 @@ impl Provenance {
 /// An import comes more than once where two paths have found a bundle in two states.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Imports(Vec<StampedImport>);
+
+/// An import, with the censuses of the bundles that were read.
+pub(crate) type State<'a> = (TableId, &'a Stamps);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 struct StampedImport {
@@ -225,31 +233,21 @@ impl Dataset {
     }
 }
 
-/// One bundle of an import, as it was read.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Reading {
-    pub import: TableId,
-    pub name: TableName,
-    /// None if its columns are not known.
-    pub dataset: Option<Dataset>,
-    pub stamp: Stamp,
-}
-
 impl Imports {
     pub fn iter(&self) -> impl Iterator<Item = (TableId, &TableName, Option<Dataset>, &Stamps)> {
         self.0.iter().map(|it| (it.id, &it.name, it.dataset, &it.stamps))
     }
 
-    pub fn at(&self, bundle: BundleId) -> Vec<Reading> {
-        let reading = |it: &StampedImport| {
-            Some(Reading {
-                stamp: it.stamps.at(bundle)?,
-                import: it.id,
-                name: it.name.clone(),
-                dataset: it.dataset,
-            })
-        };
-        self.0.iter().filter_map(reading).collect()
+    pub(crate) fn states(&self) -> impl Iterator<Item = State<'_>> + Clone {
+        self.0.iter().map(|it| (it.id, &it.stamps))
+    }
+
+    pub(crate) fn states_of(&self, import: TableId) -> impl Iterator<Item = State<'_>> + Clone {
+        self.states().filter(move |it| it.0 == import)
+    }
+
+    pub(crate) fn ids(&self) -> BTreeSet<TableId> {
+        self.0.iter().map(|it| it.id).collect()
     }
 
     pub fn bundles_of(&self, import: TableId) -> BundleSet {

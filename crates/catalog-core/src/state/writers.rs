@@ -168,6 +168,11 @@ impl Recipe {
     pub fn tables(&self) -> impl Iterator<Item = &Input> + Clone {
         self.inputs.iter().chain(&self.whole)
     }
+
+    /// Each with whether it was read whole.
+    pub(crate) fn reads(&self) -> impl Iterator<Item = (&Input, bool)> {
+        self.tables().enumerate().map(|(at, it)| (it, at >= self.inputs.len()))
+    }
 }
 
 impl Writer {

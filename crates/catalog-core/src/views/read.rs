@@ -18,6 +18,7 @@ use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, Problem, RunId, Tab
 use crate::commands::checksums;
 use crate::guards::checks;
 use crate::lineage::history::{Bases, History};
+use crate::lineage::rows::Rows;
 use crate::lineage::{coverage, stale};
 use crate::state::marks::Input;
 use crate::state::records::{
@@ -44,12 +45,9 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
     let (written, stale, made_beside) = match table.kind {
         TableKind::Imported(_) => Default::default(),
         TableKind::Target(_) => {
-            let held = summaries::current(records, &table)?;
-            let history = History::load(records, table.id)?;
-            let bases = history.bases(&held);
-            let written = written(records, &history, &bases, &held)?;
-            let stale = stale::stale(records, &table, &history, &bases)?;
-            (written, stale, super::refresh::made_beside(&history, &bases))
+            let rows @ Rows { history, bases, held, .. } = &Rows::present(records, &table)?;
+            let written = written(records, history, bases, held)?;
+            (written, stale::stale(rows)?, super::refresh::made_beside(history, bases))
         }
     };
     let (partial, blocks) = (coverage.partial(), coverage.trimmed());

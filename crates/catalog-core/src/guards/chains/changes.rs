@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use rebundle_model::chains::ChainChanges;
 use rebundle_model::{BundleSet, Problem, TableName, list_ranges};
 
@@ -12,9 +12,9 @@ use super::input::Input;
 use super::{Check, Kinship, Source};
 use crate::Result;
 use crate::lineage::making::{self, Made, Making};
-use crate::state::censuses::Stamps;
+use crate::lineage::pinned::Pinned;
+use crate::lineage::sets::try_united;
 use crate::state::provenance::Provenance;
-use crate::state::records::{Table, TableKind};
 use crate::state::summaries::every_bundle;
 use crate::state::{imports, load};
 
@@ -28,37 +28,40 @@ struct Behind {
 }
 
 impl Behind {
-    fn all(by_bundle: &[Input], whole: &[Input]) -> Vec<Self> {
-        let own = by_bundle.iter().map(|it| Self {
-            input: it.clone(),
+    fn all([by_bundle, whole]: [Vec<Input>; 2]) -> Vec<Self> {
+        let own = by_bundle.into_iter().map(|it| Self {
             with_rows: it.with_rows.clone(),
             read: it.stamps.bundles(),
+            input: it,
         });
-        let whole = whole.iter().map(|it| Self {
-            input: it.clone(),
+        let whole = whole.into_iter().map(|input| Self {
+            input,
             with_rows: every_bundle(),
             read: every_bundle(),
         });
         own.chain(whole).collect()
     }
+
+    fn of<'s>(read: impl IntoIterator<Item = &'s Source<'s>>) -> Vec<Self> {
+        let (own, whole): (Vec<_>, Vec<_>) = read.into_iter().map(|it| it.gives().into()).unzip();
+        Self::all([own.concat(), whole.concat()])
+    }
 }
 
 impl Check<'_> {
-    /// If rows that are made from these `sources`, and from `whole` inputs, were to replace some `bundles` of
+    /// If rows that are made from what is `read` were to replace some `bundles` of
     /// the `target`. To leave a chain out is refused, with that hint, unless it `is_allowed`.
     pub(super) fn changes(
-        &mut self,
-        (target, bundles): (&Table, &BundleSet),
-        (sources, whole): (&[Source], &[Input]),
+        &self,
+        (target, bundles): (&Pinned, &BundleSet),
+        read: &[Source],
         (is_allowed, hint): (bool, &str),
     ) -> Result<ChainChanges> {
-        let spanned = sources.iter().flat_map(|it| &it.spanned).chain(whole).cloned().collect_vec();
-        let new = Behind::all(&super::inputs_of(sources), &spanned);
-        let still_read = new.iter().map(|it| it.input.import);
-        let still_read =
-            BTreeSet::from_iter(still_read.chain(sources.iter().map(|it| it.table.id)));
+        let new = Behind::of(read);
+        let sources = read.iter().filter(|it| !it.is_whole).map(|it| it.table.id());
+        let still_read = BTreeSet::from_iter(new.iter().map(|it| it.input.import).chain(sources));
         let mut changes = ChainChanges { is_allowed, ..ChainChanges::default() };
-        for (run, own) in making::makers(self.records, target, bundles)? {
+        for (run, own) in making::makers(target, bundles)? {
             let held = Provenance::of_run(self.records, &run)?;
             changes.compared.extend(held.all_imports().map(|it| it.0));
             let old = self.behind(&target.name, &held, &own)?;
@@ -70,15 +73,14 @@ impl Check<'_> {
                 if still_read.contains(&it.input.import)
                     && let Some(now) = load::whole_table(self.records, it.input.import)?
                 {
-                    own = own
-                        .intersection(&Stamps::load(self.records, now.id, now.version)?.bundles());
+                    own = own.intersection(&Pinned::now(self.records, &now).stamps()?.bundles());
                 }
                 gone.extend(self.alone(it, &new, &both, &own)?);
             }
             for it in &new {
                 came.extend(self.alone(it, &old, &both, &own)?);
             }
-            let overwritten = self.beside_an_update((target, &own), &old, (sources, whole))?;
+            let overwritten = self.beside_an_update((target, &own), &old, read)?;
             changes.bundles = changes.bundles.union(&overwritten);
             if gone.is_empty() && came.is_empty() {
                 continue;
@@ -86,7 +88,7 @@ impl Check<'_> {
             // What the table's own sources have changed has been judged there.
             for made in Made::by(self.records, &run)? {
                 let (own, sources) =
-                    (own.intersection(&made.bundles), made.sources_now(self.records, target.id)?);
+                    (own.intersection(&made.bundles), made.sources_now(self.records, target.id())?);
                 let now = match &sources {
                     Some(it) => making::behind(self.records, it, &Making::default(), &own)?,
                     None => held.clone(),
@@ -115,55 +117,39 @@ impl Check<'_> {
     /// Those of `bundles` in which an update of the `target` reads rows of only some of its `old` chains. Chains
     /// share block numbers and indexes, so an upsert that was written for one takes the others' rows.
     fn beside_an_update(
-        &mut self,
-        (target, bundles): (&Table, &BundleSet),
+        &self,
+        (target, bundles): (&Pinned, &BundleSet),
         old: &[Behind],
-        (sources, whole): (&[Source], &[Input]),
+        read: &[Source],
     ) -> Result<BundleSet> {
-        let mut found = BundleSet::default();
         let each = old.iter().map(|it| self.alone(it, &[], old, bundles));
         if !each.process_results(|mut it| it.any(|it| it.is_some()))? {
-            return Ok(found);
+            return Ok(BundleSet::default());
         }
         let (own, others): (Vec<_>, Vec<_>) =
-            sources.iter().partition(|it| it.table.id == target.id);
-        let mut updates = Vec::new();
-        if !own.is_empty() {
-            let spanned =
-                others.iter().flat_map(|it| &it.spanned).chain(whole).cloned().collect_vec();
-            updates.push(Behind::all(&super::inputs_of(others.iter().copied()), &spanned));
-        }
+            read.iter().partition(|it| !it.is_whole && it.table.id() == target.id());
+        let mut updates =
+            Vec::from_iter((!own.is_empty()).then(|| Behind::of(others.iter().copied())));
         // It may have been staged in another table.
-        for staged in
-            others.iter().map(|it| &it.table).filter(|it| matches!(it.kind, TableKind::Target(_)))
-        {
-            for (run, _) in making::makers(self.records, staged, bundles)? {
+        for staged in others.iter().filter(|it| !it.is_whole && !it.table.table.is_import()) {
+            for (run, _) in making::makers(&staged.table, bundles)? {
                 for made in Made::by(self.records, &run)? {
-                    let mut read = made.sources_now(self.records, staged.id)?.unwrap_or_default();
-                    if read.extract_if(.., |it| it.id == target.id).count() > 0 {
+                    let mut read =
+                        made.sources_now(self.records, staged.table.id())?.unwrap_or_default();
+                    if read.extract_if(.., |it| it.id == target.id()).count() > 0 {
                         let read =
                             making::behind(self.records, &read, &Making::default(), bundles)?;
-                        updates.push(self.behind(&staged.name, &read, bundles)?);
+                        updates.push(self.behind(&staged.table.name, &read, bundles)?);
                     }
                 }
             }
         }
-        for (read, it) in updates.iter().cartesian_product(old) {
-            found = self
-                .alone(it, read, read, bundles)?
-                .iter()
-                .fold(found, |all, it| all.union(&it.bundles));
-        }
-        Ok(found)
+        let each = iproduct!(&updates, old).map(|(read, it)| self.alone(it, read, read, bundles));
+        try_united(each.flatten_ok().map_ok(|it| it.bundles))
     }
 
-    fn behind(
-        &mut self,
-        table: &TableName,
-        run: &Provenance,
-        bundles: &BundleSet,
-    ) -> Result<Vec<Behind>> {
-        Ok(Behind::all(&self.load(table, &run.within(bundles))?, &self.load(table, &run.spanned)?))
+    fn behind(&self, of: &TableName, run: &Provenance, within: &BundleSet) -> Result<Vec<Behind>> {
+        Ok(Behind::all([self.load(of, &run.within(within))?, self.load(of, &run.spanned)?]))
     }
 
     /// Where none of the `others` is of its chain, if any of `all` is known to be of another.
@@ -186,32 +172,23 @@ impl Check<'_> {
     }
 
     /// Those of `bundles` in which none of the `others` is of the chain that is `behind` them.
-    fn lacking(
-        &self,
-        behind: &Behind,
-        others: &[Behind],
-        mut bundles: BundleSet,
-    ) -> Result<BundleSet> {
-        let own = &behind.input;
+    fn lacking(&self, behind: &Behind, others: &[Behind], bundles: BundleSet) -> Result<BundleSet> {
+        let (own, mut bundles) = (&behind.input, bundles);
         // Its own import is the likeliest to be of its chain, which spares comparing the others.
-        for other in others.iter().sorted_by_key(|it| !it.input.is(own)) {
-            if !other.read.intersects(&bundles) {
+        for Behind { input: its, read, .. } in others.iter().sorted_by_key(|it| !it.input.is(own)) {
+            if !read.intersects(&bundles) {
                 continue;
             }
             let replaces = |new: &Input, old: &Input| {
                 imports::replaced_by(self.records, new.import).map(|it| it.contains(&old.import))
             };
-            let is_same = match self.kinship_of([own, &other.input])? {
+            let is_same = match self.kinship_of([own, its])? {
                 Kinship::OneChain => true,
                 Kinship::TwoChains(_) => false,
-                Kinship::Unknown => {
-                    own.is(&other.input)
-                        || replaces(own, &other.input)?
-                        || replaces(&other.input, own)?
-                }
+                Kinship::Unknown => own.is(its) || replaces(own, its)? || replaces(its, own)?,
             };
             if is_same {
-                bundles = bundles.difference(&other.read);
+                bundles = bundles.difference(read);
             }
         }
         Ok(bundles)
@@ -237,15 +214,15 @@ struct Alone<'a> {
 }
 
 impl Alone<'_> {
-    fn refusal(&self, target: &Table, bundles: &BundleSet) -> Problem {
-        let blocks = match target.pin().is_lookup() {
+    fn refusal(&self, target: &Pinned, bundles: &BundleSet) -> Problem {
+        let blocks = match target.is_lookup {
             true => String::new(),
             false => format!(" in blocks {}", list_ranges(bundles.ranges())),
         };
         let Self { behind, other, sign, .. } = self;
         Problem::conflict(format!(
             "`{}` would lose the chain of `{}`{blocks}, and {} is of another chain: their {sign} differ",
-            target.name, behind.input.name.import, other.name
+            target.name, behind.input.source.import, other.source
         ))
     }
 }

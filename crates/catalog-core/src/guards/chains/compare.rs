@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
-use itertools::{Itertools, izip};
+use itertools::izip;
 use rebundle_model::chains::{BlockHashes, ChainName, Fingerprint};
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, BundleSet, TableId};
 
+use super::Check;
 use super::input::Input;
+use crate::Result;
+use crate::lineage::chains;
 use crate::state::censuses::CensusId;
-use crate::state::keys;
-use crate::state::store::Typed;
-use crate::{Records, Result};
 
 /// No [`Stretch`] crosses a multiple of this, so that runs over different blocks share most of theirs.
 const STRETCH_BLOCKS: u64 = 250 * BUNDLE_BLOCKS;
@@ -35,11 +35,9 @@ impl Tally {
         for (block, a, b) in izip!(bundle.first_block().., a.unpack(), b.unpack()) {
             if a != 0 && b != 0 {
                 tally.compared += 1;
-                match a == b {
-                    true => tally.equal += 1,
-                    false => {
-                        span.get_or_insert(BlockRange { start: block, end: 0 }).end = block + 1
-                    }
+                tally.equal += u64::from(a == b);
+                if a != b {
+                    span.get_or_insert(BlockRange { start: block, end: 0 }).end = block + 1;
                 }
             }
         }
@@ -92,60 +90,50 @@ impl Memo {
         memo.bytes += size_of::<(Stretch, Tally)>() + size_of_val(&*tally.differing);
         memo.tallies.insert(stretch, tally);
     }
+}
 
+impl Check<'_> {
     /// Goes through these `bundles` in order, until the tally is `enough`.
     pub(super) fn compare(
         &self,
-        records: &dyn Records,
         inputs: [&Input; 2],
         bundles: &BundleSet,
         enough: fn(&Tally) -> bool,
     ) -> Result<Tally> {
         let (mut total, mut unread, mut blocks) = (Tally::default(), Vec::new(), 0);
-        let is_final = inputs.iter().all(|it| it.is_counted);
         for stretch in stretches(inputs, bundles) {
-            if let Some(known) = self.lock().tallies.get(&stretch) {
+            if let Some(known) = self.memo.lock().tallies.get(&stretch) {
                 total.add(known);
             } else {
                 blocks += stretch.blocks.end - stretch.blocks.start;
                 unread.push(stretch);
             }
             if blocks >= STRETCH_BLOCKS {
-                self.read(records, std::mem::take(&mut unread), is_final, &mut total)?;
+                self.read(inputs, std::mem::take(&mut unread), &mut total)?;
                 blocks = 0;
             }
             if enough(&total) {
                 return Ok(total);
             }
         }
-        self.read(records, unread, is_final, &mut total)?;
+        self.read(inputs, unread, &mut total)?;
         Ok(total)
     }
 
-    fn read(
-        &self,
-        records: &dyn Records,
-        stretches: Vec<Stretch>,
-        is_final: bool,
-        total: &mut Tally,
-    ) -> Result<()> {
-        let keys = stretches.iter().flat_map(|Stretch { blocks, sides }| {
-            let each = blocks.bundles().cartesian_product(sides);
-            each.map(|(bundle, (import, census, _))| keys::block_hashes(*import, *census, bundle))
-        });
-        let mut found = records.find_many(keys)?.into_iter();
+    fn read(&self, inputs: [&Input; 2], stretches: Vec<Stretch>, total: &mut Tally) -> Result<()> {
+        let bundles = BundleSet::covering(stretches.iter().map(|it| it.blocks));
+        let mut found =
+            chains::hashes(self.records, inputs.map(|it| &it.chain), &bundles)?.into_iter();
         for stretch in stretches {
             let mut tally = Tally::default();
-            for bundle in stretch.blocks.bundles() {
-                let sides =
-                    stretch.sides.each_ref().map(|(.., chain)| found.next()??.0.remove(chain));
-                if let [Some(a), Some(b)] = sides {
+            for (bundle, both) in found.by_ref().take(stretch.blocks.bundles().count()) {
+                if let [Some(a), Some(b)] = both {
                     tally.add(&Tally::of(bundle, [a, b]));
                 }
             }
             total.add(&tally);
-            if is_final {
-                self.insert(stretch, tally);
+            if inputs.iter().all(|it| it.is_counted) {
+                self.memo.insert(stretch, tally);
             }
         }
         Ok(())

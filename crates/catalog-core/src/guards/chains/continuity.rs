@@ -20,8 +20,8 @@ impl Check<'_> {
     /// chain gains no second, unless their hashes show that they are one.
     pub fn refuse_second_chain(&self, previous: &Table, stamps: Stamps) -> Result<()> {
         let named = |stamps| {
-            let all = chains_in(self.records, previous, stamps)?.into_iter();
-            Result::Ok(all.filter(|it| it.chain.names_one()).collect_vec())
+            let all = chains_in(self.records, previous, &stamps)?.into_iter();
+            Result::Ok(all.filter(|it| it.name.names_one()).collect_vec())
         };
         let had = named(Stamps::load(self.records, previous.id, previous.version)?)?;
         let [old] = &had[..] else { return Ok(()) };
@@ -34,9 +34,9 @@ impl Check<'_> {
                     "`{}` has rows of chain `{}`, and the files for blocks {} are of another \
                      chain, `{}`",
                     previous.name,
-                    old.chain.0,
+                    old.name.0,
                     list_ranges(new.with_rows.ranges()),
-                    new.chain.0
+                    new.name.0
                 ))
                 .hint(
                     "import each chain under a name of its own. If the source is meant to hold both, \
@@ -77,13 +77,13 @@ pub fn refuse_broken_links(
             }
         }
     }
+    let is_only_link =
+        |all: &[u64]| matches!(*all, [it] if new.contains(it) != new.contains(it + 1));
     broken.retain(|chain, blocks| {
         linked.contains(chain)
             || match of {
                 ParentOf::Row => false,
-                ParentOf::Unknown => {
-                    matches!(blocks[..], [it] if new.contains(it) != new.contains(it + 1))
-                }
+                ParentOf::Unknown => is_only_link(blocks),
             }
     });
     let first = broken.values().map(|it| it[0]).min();

@@ -1,22 +1,17 @@
 //! Finds the other imports whose blocks a reorg [puts in doubt](crate::state::doubts).
 
-use itertools::{Itertools, iproduct, izip};
-use rebundle_model::chains::Divergence;
+use itertools::iproduct;
+use rebundle_model::chains::{Divergence, InputName};
 use rebundle_model::{BlockSet, BundleSet};
 
 use super::input::Input;
-use crate::lineage::coverage;
-use crate::lineage::recipes::onwards;
+use crate::lineage::sets::{onwards, pages};
+use crate::lineage::{chains, coverage};
 use crate::state::censuses::Stamps;
 use crate::state::doubts::Neighbour;
 use crate::state::load;
-use crate::state::provenance::Imports;
-use crate::state::records::{Table, TableKind};
-use crate::state::thresholds::lowered;
+use crate::state::records::Table;
 use crate::{Records, Result};
-
-/// About 2 MB of censuses, for a busy chain.
-const BUNDLES_AT_ONCE: usize = 250;
 
 /// Of an `import` that retracts its blocks from that one on, and will have these `stamps`.
 pub fn neighbours(
@@ -24,37 +19,28 @@ pub fn neighbours(
     (import, stamps): (&Table, &Stamps),
     from: u64,
 ) -> Result<Vec<(Table, Neighbour)>> {
-    let present = |it: &Table| Stamps::load(records, it.id, it.version);
-    let mut own = chains_in(records, import, present(import)?)?;
-    own.extend(chains_in(records, import, stamps.clone())?);
-    let mut found = Vec::new();
+    let present = |it: &Table| chains_in(records, it, &Stamps::load(records, it.id, it.version)?);
+    let (own, mut found) =
+        ([present(import)?, chains_in(records, import, stamps)?].concat(), Vec::new());
     for other in load::tables(records)? {
-        let is_import = matches!(other.kind, TableKind::Imported(_));
-        if !is_import || other.id == import.id || other.pin().is_lookup() {
+        if !other.is_import() || other.id == import.id || other.is_lookup() {
             continue;
         }
-        let its = chains_in(records, &other, present(&other)?)?;
-        if are_of_other_chains(&own, &its)
-            || [&own, &its].iter().all(|it| have_hashes(it, &onwards(from)))
-        {
-            continue;
+        let its = present(&other)?;
+        let hashes_decide = [&own, &its].iter().all(|it| have_hashes(it, &onwards(from)));
+        if !hashes_decide && !are_of_other_chains(&own, &its) {
+            let (version, end) = (other.version, coverage::of(records, &other)?.known.end());
+            let neighbour = Neighbour { import: other.id, version, end, is_disputed: false };
+            found.push((other, neighbour));
         }
-        let neighbour = Neighbour {
-            import: other.id,
-            version: other.version,
-            end: coverage::of(records, &other)?.known.end(),
-            is_disputed: false,
-        };
-        found.push((other, neighbour));
     }
     Ok(found)
 }
 
 /// Whether that is known of two imports with these chains.
 pub(super) fn are_of_other_chains(own: &[Input], its: &[Input]) -> bool {
-    !own.is_empty()
-        && !its.is_empty()
-        && iproduct!(own, its).all(|(a, b)| a.chain.has_other_id_than(&b.chain))
+    let mut pairs = iproduct!(own, its).peekable();
+    pairs.peek().is_some() && pairs.all(|(a, b)| a.name.has_other_id_than(&b.name))
 }
 
 /// Whether an import with these `chains` has any, and no rows without them in these `bundles`.
@@ -71,36 +57,26 @@ pub fn divergence(
     blocks: &BlockSet,
 ) -> Result<Option<Divergence>> {
     let old = Stamps::load(records, previous.id, previous.version)?;
-    let (old, new) =
-        (chains_in(records, previous, old)?, chains_in(records, previous, new.clone())?);
+    let (old, new) = (chains_in(records, previous, &old)?, chains_in(records, previous, new)?);
     let ([old], [new]) = (&old[..], &new[..]) else { return Ok(None) };
     let bundles = blocks.bundles();
     if [old, new].iter().any(|it| it.with_rows.difference(&it.with_hashes).intersects(&bundles)) {
         return Ok(None);
     }
-    let bundles = bundles.intersection(&old.with_hashes.union(&new.with_hashes));
-    for page in &bundles.iter().chunks(lowered(BUNDLES_AT_ONCE)) {
-        let page = BundleSet::from_iter(page);
-        let (was, now) = (old.hashes(records, &page)?, new.hashes(records, &page)?);
-        for bundle in page.iter() {
-            let [was, now] =
-                [&was, &now].map(|it| it.get(&bundle).map_or([0; _], |it| it.unpack()));
-            let mut all = izip!(bundle.first_block().., was, now);
-            if let Some((block, ..)) = all.find(|it| it.1 != it.2 && blocks.contains(it.0)) {
-                return Ok(Some(Divergence { first_change: Some(block), ..Divergence::default() }));
-            }
+    for page in
+        pages(&bundles.intersection(&old.with_hashes.union(&new.with_hashes)), chains::MAX_BUNDLES)
+    {
+        let mut all = chains::by_block(chains::hashes(records, [old, new], &page)?);
+        if let Some((block, ..)) = all.find(|it| it.1 != it.2 && blocks.contains(it.0)) {
+            return Ok(Some(Divergence { first_change: Some(block), ..Divergence::default() }));
         }
     }
     Ok(Some(Divergence::default()))
 }
 
 /// Those of an import in the version with these `stamps`.
-pub(super) fn chains_in(
-    records: &dyn Records,
-    import: &Table,
-    stamps: Stamps,
-) -> Result<Vec<Input>> {
-    let mut imports = Imports::default();
-    imports.add(import.id, &import.name, None, stamps);
-    Input::all(records, &import.name, &imports)
+pub(super) fn chains_in(records: &dyn Records, of: &Table, stamps: &Stamps) -> Result<Vec<Input>> {
+    let source = InputName { import: of.name.clone(), table: of.name.clone() };
+    let is_empty = *stamps == Stamps::default();
+    if is_empty { Ok(Vec::new()) } else { Input::of_import(records, &source, (of.id, stamps)) }
 }

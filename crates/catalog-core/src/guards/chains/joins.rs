@@ -6,52 +6,52 @@
 use itertools::{Itertools, iproduct};
 use rebundle_model::chains::{ChainQuestion, Evidence, Fork, InputName, Meeting};
 use rebundle_model::flow::{ColumnFlow, Flow};
-use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockRange, BlockSet, BundleSet, TableId};
+use rebundle_model::{BlockRange, BlockSet, BundleSet};
 
 use super::doubts::are_of_other_chains;
 use super::retracted::orphans;
 use super::{Check, Source};
 use crate::Result;
-use crate::lineage::{coverage, provenance, retracted};
+use crate::lineage::pinned::Pinned;
+use crate::lineage::retracted;
+use crate::lineage::sets::blocks_from;
 use crate::state::censuses::Stamps;
 use crate::state::doubts::{Doubt, Doubts};
-use crate::state::keys;
+use crate::state::load;
 use crate::state::provenance::Imports;
 use crate::state::records::Table;
-use crate::state::store::Typed;
 use crate::state::summaries::every_bundle;
 
 impl Check<'_> {
     /// The gaps between sources that may meet. Once the plan is known, one beside a table that is read
     /// whole is a refusal.
     pub(super) fn forks_of_joins(
-        &mut self,
+        &self,
         question: &ChainQuestion,
+        read: &[Source],
         target: Option<&Table>,
     ) -> Result<Vec<Fork>> {
-        let ChainQuestion { reads, whole, apart, allow_other_chain, flow, .. } = question;
+        let ChainQuestion { reads, whole, apart, flow, .. } = question;
         let upsert =
             target.zip(flow.as_ref()).filter(|_| apart.is_some()).and_then(|(it, flow)| {
                 let at = reads.sources.iter().position(|pin| pin.0 == it.id)?;
                 Some((it.id, Upsert::of(flow, at)?))
             });
-        let pins = reads.sources.iter().chain(whole).unique().filter(|_| !allow_other_chain);
-        let sources: Vec<_> = pins.map(|it| self.source(*it)).try_collect()?;
-        let mut all = Vec::new();
+        let (sources, mut all) =
+            (read.iter().unique_by(|it| it.table.pin()).collect_vec(), Vec::new());
         // A union that was written to a table has kept its arms' forks.
-        let unions = sources.iter().filter(|it| it.inputs.len() > 1).map(|it| [it, it]);
-        for pair @ [a, b] in sources.iter().array_combinations().chain(unions) {
-            let ids = pair.map(|it| it.table.id);
+        let unions = sources.iter().filter(|it| it.inputs.len() > 1).map(|it| [*it, *it]);
+        for pair @ [a, b] in sources.iter().copied().array_combinations().chain(unions) {
+            let ids = pair.map(|it| it.table.id());
             if apart.iter().flatten().any(|&[a, b]| ids == [a, b] || ids == [b, a]) {
                 continue;
             }
             let is_whole = whole.iter().any(|it| ids.contains(&it.0));
             let bundles = if is_whole { &every_bundle() } else { &reads.bundles };
-            let mut found = self.all_forks(pair, bundles)?;
+            let mut found = self.all_forks(&pair, bundles)?;
             found.retain(|it| it.evidence == Evidence::FewHashes);
             for pair in [[a, b], [b, a]] {
-                let id = pair[1].table.id;
+                let id = pair[1].table.id();
                 let part = match upsert.filter(|it| it.0 == id).map(|it| it.1) {
                     Some(_) if ids[0] == ids[1] => continue,
                     None if ids[0] == ids[1] => Part::Source,
@@ -71,10 +71,11 @@ impl Check<'_> {
     }
 
     /// For a query, which has no bundles to skip.
-    pub fn refuse_forks_of(&mut self, Meeting { tables }: &Meeting) -> Result<()> {
-        let [a, b] = tables.map(|it| self.source((it.id, it.version)));
+    pub fn refuse_forks_of(&self, Meeting { tables }: &Meeting) -> Result<()> {
+        let [a, b] =
+            tables.map(|it| Source::of(Pinned::load(self.records, (it.id, it.version))?, false));
         let (pair @ [a, b], all) = ([&a?, &b?], &every_bundle());
-        let mut found = self.all_forks(pair, all)?;
+        let mut found = self.all_forks(&pair, all)?;
         for pair in [[a, b], [b, a]] {
             found.extend(self.unfollowed(pair, all, Part::Source)?);
         }
@@ -85,21 +86,12 @@ impl Check<'_> {
     }
 
     /// The reorgs that the `first` source's rows have followed, and the `second`'s have not.
-    fn unfollowed(
-        &self,
-        [first, second]: [&Source; 2],
-        bundles: &BundleSet,
-        part: Part,
-    ) -> Result<Vec<Fork>> {
-        let behind = |pin: (TableId, TableVersion)| {
-            provenance::of_run(self.records, &[pin], pin.0, bundles).map(|it| it.kept)
-        };
-        let ahead = behind((first.table.id, first.version))?;
-        let lagging = behind((second.table.id, second.version))?;
-        let find = |stale| self.lags([(first, &ahead), (second, &lagging)], stale, part);
-        match find([every_bundle(), every_bundle()])?[..] {
+    fn unfollowed(&self, pair: [&Source; 2], bundles: &BundleSet, part: Part) -> Result<Vec<Fork>> {
+        let [ahead, lagging] = pair.map(|it| it.table.provenance(bundles));
+        let both = [(pair[0], &ahead?.kept), (pair[1], &lagging?.kept)];
+        match self.lags(both, [every_bundle(), every_bundle()], part)?[..] {
             [] => Ok(Vec::new()),
-            _ => find([self.stale_in(first)?, self.stale_in(second)?]),
+            _ => self.lags(both, [self.stale_in(pair[0])?, self.stale_in(pair[1])?], part),
         }
     }
 
@@ -144,18 +136,17 @@ impl Check<'_> {
             blocks = blocks.intersection(&(&read.bundles().intersection(&its.bundles())).into());
             // Beyond its end, an import has no fork for the other's rows to meet.
             if !blocks.is_empty()
-                && let Some(now) =
-                    records.find(&keys::table(own))?.filter(|it| it.retains(it.version))
+                && let Some(now) = load::whole_table(records, own)?
             {
-                let end = coverage::of_import(records, own, now.version)?.blocks.end();
-                let same = Stamps::load(records, own, now.version)?.shared_with(read);
+                let now = Pinned::now(records, &now);
+                let (beyond, same) =
+                    (blocks_from(now.blocks()?.end()), now.stamps()?.shared_with(read));
                 let present = same.union(&every_bundle().difference(&stale[0]));
-                let beyond = BlockSet::from(BlockRange { start: end, end: u64::MAX });
+
                 blocks = blocks.difference(&beyond.intersection(&(&present).into()));
             }
             let unsure = blocks.bundles().intersection(&stale[0]);
-            blocks =
-                blocks.difference(&retracted::since(records, [(own, read)].into_iter(), &unsure)?);
+            blocks = blocks.difference(&retracted::since(records, [(own, read)], &unsure)?);
             if !blocks.is_empty() {
                 let inputs = [(name, first), (its_name, second)].map(|(import, source)| {
                     InputName { import: import.clone(), table: source.table.name.clone() }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::census::Census;
-use rebundle_model::{BundleId, TableId};
+use rebundle_model::{BlockSet, BundleId, TableId};
 
 use super::rule::Replacement;
 use crate::state::censuses::{CensusId, Trust};
@@ -32,11 +32,8 @@ pub struct Censuses(BTreeMap<Wanted, Option<Census>>);
 
 impl Censuses {
     pub fn load(records: &dyn Records, wanted: Vec<Wanted>) -> Result<Self> {
-        let found = if wanted.is_empty() {
-            Vec::new()
-        } else {
-            records.find_many(wanted.iter().map(key))?
-        };
+        let found =
+            if wanted.is_empty() { vec![] } else { records.find_many(wanted.iter().map(key))? };
         Ok(Self(wanted.into_iter().zip(found).collect()))
     }
 
@@ -50,14 +47,14 @@ impl Replacement {
     /// The censuses by which a bundle is judged. Most need none, since their stamps tell.
     pub fn needs(&self, bundle: BundleId) -> Vec<Wanted> {
         let mut wanted = self.unstamped(bundle);
-        wanted.retain(|_| self.asks_for_proof(bundle));
+        wanted.retain(|_| !self.is_free_on_old_imports(&self.sides(bundle)));
         wanted
     }
 
     pub fn flaws(&self, bundle: BundleId, censuses: &Censuses) -> Vec<(TableId, Flaw<'_>)> {
         let (behind, holes) = (&self.new.behind, &self.new.holes);
         // What no source covers is a gap or an end, and not in doubt.
-        let lacking = rebundle_model::BlockSet::from(bundle.blocks()).difference(&holes.unsure);
+        let lacking = BlockSet::from(bundle.blocks()).difference(&holes.unsure);
         let is_complete = |it: &Wanted| {
             censuses.0[it].as_ref().is_some_and(|it| it.is_complete(bundle, &lacking))
         };
@@ -72,7 +69,7 @@ impl Replacement {
 
     /// Of the imports that are read by the bundle, those that neither a declaration nor a stamp shows complete.
     fn unstamped(&self, bundle: BundleId) -> Vec<Wanted> {
-        let stamps = self.new.behind.imports().filter_map(|it| Some((it.0, it.3.at(bundle)?)));
+        let stamps = self.new.behind.states().filter_map(|it| Some((it.0, it.1.at(bundle)?)));
         let open = stamps.filter(|(id, it)| it.trust != Trust::Vouched && !self.is_declared(*id));
         open.map(|(id, it)| (id, it.census, bundle)).collect()
     }

@@ -2,13 +2,14 @@
 //! them up.
 
 use itertools::Itertools;
-use rebundle_model::{BlockSet, BundleId, BundleSet, TableId};
+use rebundle_model::{BlockSet, BundleId, TableId};
 
 use super::reasons::Remedy;
 use super::rule::Replacement;
 use crate::lineage::retracted;
-use crate::state::censuses::Stamps;
+use crate::lineage::sets::united;
 use crate::state::keys;
+use crate::state::provenance::State;
 use crate::state::store::Typed;
 use crate::state::survey::Lag;
 use crate::{Records, Result};
@@ -19,36 +20,25 @@ pub struct Fewer {
     pub blocks: BlockSet,
 }
 
-type State<'a> = (TableId, &'a Stamps);
-
 impl Replacement {
     pub fn fewer(&self, records: &dyn Records, bundle: BundleId) -> Result<Option<Fewer>> {
-        if self.fewer_of_whole.is_some() {
-            return Ok(self.fewer_of_whole.clone());
-        }
-        for lag in self.new.behind.survey.lags.iter().filter(|it| it.bundles.contains(bundle)) {
-            let held = self.recorded.all_imports().map(|it| (it.0, it.3)).collect::<Vec<_>>();
-            if let Some(found) = self.fewer_in(records, lag, &held, bundle)? {
-                return Ok(Some(found));
-            }
-        }
-        Ok(None)
+        let held = self.recorded.states().chain(self.recorded.spanned.states()).collect_vec();
+        let lags = self.new.behind.survey.lags.iter().filter(|it| it.bundles.contains(bundle));
+        let found = lags.map(|lag| self.fewer_in(records, lag, &held, bundle)).flatten_ok();
+        self.fewer_of_whole.clone().map(Ok).into_iter().chain(found).next().transpose()
     }
 
     /// In any bundle of an import that both the old rows and the new ones have read whole.
     pub fn fewer_of_whole(&self, records: &dyn Records) -> Result<Option<Fewer>> {
-        let held = self.recorded.spanned.iter().map(|it| (it.0, it.3)).collect::<Vec<_>>();
-        for lag in self.new.behind.survey.lags.iter().filter(|it| it.is_whole) {
+        let held = &self.recorded.spanned.states().collect_vec();
+        let each = self.new.behind.survey.lags.iter().filter(|it| it.is_whole).flat_map(|lag| {
             let own = held.iter().filter(|it| self.are_one(lag.import, it.0));
-            let other = own.map(|it| it.1.bundles().difference(&it.1.shared_with(&lag.stamps)));
-            let other = other.fold(BundleSet::default(), |all, it| all.union(&it));
-            for bundle in other.intersection(&lag.bundles).iter() {
-                if let Some(found) = self.fewer_in(records, lag, &held, bundle)? {
-                    return Ok(Some(found));
-                }
-            }
-        }
-        Ok(None)
+            let other =
+                united(own.map(|it| it.1.bundles().difference(&it.1.shared_with(&lag.stamps))));
+            let bundles = other.intersection(&lag.bundles).iter().collect_vec();
+            bundles.into_iter().map(move |bundle| self.fewer_in(records, lag, held, bundle))
+        });
+        each.flatten_ok().next().transpose()
     }
 
     /// Than the `held` states have in that `bundle` of the import.

@@ -1,13 +1,13 @@
 //! What the rule knows of an import, with its present declarations.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use rebundle_model::{TableId, TableName};
 
+use crate::lineage::cache::Cache;
 use crate::state::imports::{self, ColumnNames};
-use crate::state::records::TableKind;
+use crate::state::records::Table;
 use crate::state::store::Typed;
 use crate::state::{keys, load};
 use crate::{Records, Result};
@@ -45,7 +45,7 @@ impl Import {
 
 /// Loads each once.
 #[derive(Default)]
-pub struct KnownImports(RefCell<BTreeMap<TableId, Rc<Import>>>);
+pub struct KnownImports(Cache<TableId, Import>);
 
 impl KnownImports {
     /// Of one that was read under this `name`. If it never `had_columns`, it stands for input that an
@@ -57,42 +57,28 @@ impl KnownImports {
         name: &TableName,
         had_columns: bool,
     ) -> Result<Rc<Import>> {
-        if let Some(known) = self.0.borrow().get(&id) {
-            return Ok(known.clone());
-        }
-        let table = load::table_with_id(records, id)?;
-        let (columns, standing) = match &table {
-            Some(it) if it.retired.is_none() && matches!(it.kind, TableKind::Imported(_)) => {
-                (ColumnNames::of(it), Standing::Named)
-            }
-            _ => {
-                let columns = table.as_ref().and_then(ColumnNames::of);
-                let is_retained =
-                    columns.is_some() && table.is_some_and(|it| it.retains(it.version));
-                let columns = columns.or(records.find(&keys::column_names(id))?);
-                let standing = match load::find_table(records, name)?.map(|it| it.kind) {
-                    Some(TableKind::Imported(_)) => Standing::Displaced,
-                    None if is_retained => Standing::Dropped,
-                    Some(TableKind::Target(_)) | None => Standing::Gone,
-                };
-                (columns.or((!had_columns).then(ColumnNames::default)), standing)
-            }
-        };
-        let declared = load::declarations(records, id)?;
-        // Nothing can be declared of one without a name, and an update still has its rows to read.
-        let is_replaced = standing != Standing::Named && imports::replacer(records, id)?.is_some();
-        let import = Rc::new(Import {
-            name: name.clone(),
-            standing,
-            columns,
-            is_declared_complete: declared.complete || is_replaced,
-            replaces: match declared.replaces.is_empty() {
-                true => BTreeSet::new(),
-                false => imports::replaced_by(records, id)?,
-            },
-        });
-        self.0.borrow_mut().insert(id, import.clone());
-        Ok(import)
+        self.0.get(&id, || {
+            let table = load::table_with_id(records, id)?;
+            let columns = table.as_ref().and_then(ColumnNames::of);
+            let table = table.filter(Table::is_import);
+            let standing = match table {
+                Some(it) if it.retired.is_none() => Standing::Named,
+                _ => match load::find_table(records, name)? {
+                    Some(bearer) if bearer.is_import() => Standing::Displaced,
+                    None if table.is_some_and(|it| it.retains(it.version)) => Standing::Dropped,
+                    Some(_) | None => Standing::Gone,
+                },
+            };
+            let columns =
+                columns.map_or_else(|| records.find(&keys::column_names(id)), |it| Ok(Some(it)))?;
+            let columns = columns.or((!had_columns).then(ColumnNames::default));
+            // Nothing can be declared of one without a name, and an update still has its rows to read.
+            let is_replaced =
+                standing != Standing::Named && imports::replacer(records, id)?.is_some();
+            let is_declared_complete = load::declarations(records, id)?.complete || is_replaced;
+            let (name, replaces) = (name.clone(), imports::replaced_by(records, id)?);
+            Ok(Import { name, standing, columns, is_declared_complete, replaces })
+        })
     }
 
     /// None if it has been purged.

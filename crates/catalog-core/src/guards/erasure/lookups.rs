@@ -4,30 +4,30 @@
 use itertools::iproduct;
 use rebundle_model::{BundleSet, Problem, TableName};
 
+use crate::Result;
+use crate::lineage::pinned::Pinned;
+use crate::lineage::provenance;
 use crate::state::provenance::Provenance;
-use crate::state::records::Table;
-use crate::state::summaries;
-use crate::{Records, Result};
+use crate::state::summaries::every_bundle;
 
 /// If these `bundles` of the `target` were to give way to rows with the `new` provenance.
 pub(super) fn refuse_smaller_namesakes(
-    records: &dyn Records,
-    (target, bundles): (&Table, &BundleSet),
+    target: &Pinned,
+    bundles: &BundleSet,
     new: &Provenance,
 ) -> Result<()> {
     if new.sizes.is_empty() {
         return Ok(());
     }
-    let mut held = summaries::at(records, target, target.version, bundles)?;
+    let mut held = target.held(bundles)?;
     // A total may move here from a bundle that the run leaves alone.
     if held.iter().all(|it| it.rows == 0) {
-        held = summaries::current(records, target)?;
+        held = target.held(&every_bundle())?;
     }
     held.retain(|it| it.rows > 0);
-    for maker in summaries::by_maker(&held).into_keys() {
-        refuse(&target.name, &Provenance::of_run(records, maker)?, new)?;
-    }
-    Ok(())
+    provenance::by_maker(target.records, &held)?
+        .iter()
+        .try_for_each(|old| refuse(&target.name, &old.0, new))
 }
 
 fn refuse(target: &TableName, old: &Provenance, new: &Provenance) -> Result<()> {

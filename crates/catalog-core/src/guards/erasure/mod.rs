@@ -20,6 +20,7 @@ use itertools::Itertools;
 use rebundle_model::catalog_link::Open;
 use rebundle_model::census::{ForecastQuestion, Functions, Reads};
 use rebundle_model::chains::ChainChanges;
+use rebundle_model::ends::Ends;
 use rebundle_model::inspection::Unproven;
 use rebundle_model::{BundleId, BundleSet, TableId};
 
@@ -29,15 +30,17 @@ pub use self::output::Comparison;
 use self::reasons::Reasons;
 use self::rule::{NewRows, Replacement, Verdict};
 pub(crate) use self::swaps::{Objection, Swaps};
-use crate::lineage::making::{self, Made, Making, Source};
-use crate::lineage::survey::{self, BUNDLES_PER_READ};
-use crate::lineage::{coverage, provenance, whole};
+use crate::lineage::making::{Made, Making};
+use crate::lineage::pinned::Pinned;
+use crate::lineage::run_input::RunInput;
+use crate::lineage::sets::pages;
+use crate::lineage::survey::BUNDLES_PER_READ;
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{Content, Table};
 use crate::state::store::Typed;
+use crate::state::summaries::{self, every_bundle};
 use crate::state::thresholds::lowered;
-use crate::state::writers::Recipe;
-use crate::state::{keys, load, summaries};
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// What the rule finds in the bundles of a table that have rows.
@@ -58,33 +61,21 @@ pub fn of_submit(
     question: &ForecastQuestion,
     target: &Table,
 ) -> Result<Findings> {
-    let ForecastQuestion {
-        reads: Reads { sources, bundles }, whole, ends, functions, chains, ..
-    } = question;
-    let whole = whole.iter().map(|it| (it.id, it.version)).collect_vec();
-    let mut behind = provenance::of_run(records, sources, target.id, bundles)?;
-    whole::add_spanned(records, whole.iter().copied(), &mut behind)?;
-    behind.chains = chains.clone();
-    let read = [(sources, false), (&whole, true)].into_iter().flat_map(|(all, is_whole)| {
-        all.iter().map(move |&(id, version)| (Source { id, is_whole }, version))
-    });
-    let making = Making {
-        functions: match functions {
-            Functions::Own(digest) => vec![digest.clone()],
-            Functions::Replayed(runs) => {
-                runs.iter().map(|it| load::run(records, it).map(|it| it.digest)).try_collect()?
-            }
-        },
-        sources: read.filter(|it| it.0.id != target.id).collect(),
-        is_update: sources.iter().any(|it| it.0 == target.id),
+    let ForecastQuestion { reads: Reads { sources, bundles }, whole, ends, .. } = question;
+    let (target, sources) = (&Pinned::now(records, target), Pinned::all(records, sources)?);
+    let input = &RunInput { sources, ..RunInput::of(records, [&[], whole], bundles, ends)? };
+    let (functions, is_refresh) = match &question.functions {
+        Functions::Own(digest) => (vec![digest.clone()], false),
+        Functions::Replayed(runs) => {
+            (runs.iter().map(|it| load::run(records, it).map(|it| it.digest)).try_collect()?, true)
+        }
     };
-    let holes = coverage::of_run(records, sources, bundles, ends)?;
-    let is_refresh = matches!(functions, Functions::Replayed(_));
-    take_survey(records, (target, bundles), (&making, &holes, is_refresh), &mut behind)?;
-    let new = Rc::new(NewRows { making, behind: behind.into(), holes, bundles: bundles.clone() });
+    let behind = Provenance { chains: question.chains.clone(), ..input.provenance(target.id())? };
+    let making = Making::planned(functions, input, target.id());
+    let new = NewRows::of(making, behind, input.holes()?, bundles).surveyed(target, is_refresh)?;
     let (mut found, mut watched) = (Findings::default(), Vec::new());
     let (mut edits, mut others) = (Reasons::default(), Reasons::default());
-    examine(records, target, &new, |it| {
+    examine(target, &new, |it| {
         if it.is_edit { &mut edits } else { &mut others }.absorb(it.reasons);
         watched.push(it.held.made_by().bundle);
         Ok(())
@@ -94,8 +85,8 @@ pub fn of_submit(
     }
     found.unproven = (!others.is_empty()).then(|| others.unproven());
     found.watched = watched.into_iter().sorted().collect();
-    if !sources.is_empty() {
-        let moving = overhang::watched(records, question, target)?;
+    if !input.sources.is_empty() {
+        let moving = overhang::watched(target, input, &question.flow, &new)?;
         (found.watched, found.rows_move) = (found.watched.union(&moving), !moving.is_empty());
     }
     Ok(found)
@@ -108,21 +99,29 @@ pub fn of_publish(
     old: &Table,
     chains: &ChainChanges,
 ) -> Result<Findings> {
-    let (pin, extents) = ((new.id, new.version), summaries::current(records, new)?);
+    let ([published, target], ends) =
+        ([new, old].map(|it| Pinned::now(records, it)), &Ends::default());
+    let extents = published.held(&every_bundle())?;
     let (mut found, mut unproven, mut reasons) =
         (Findings::default(), Vec::new(), Reasons::default());
     for (maker, own) in summaries::by_maker(&extents) {
         for made in Made::by(records, maker)? {
-            let bundles = made.bundles.intersection(&own);
-            let mut behind = provenance::of_run(records, &[pin], old.id, &bundles)?;
-            behind.chains = chains.clone();
-            lookups::refuse_smaller_namesakes(records, (old, &bundles), &behind)?;
-            let source = Source { id: new.id, is_whole: false };
-            let making = Making { sources: [(source, new.version)].into(), ..made.making };
-            let holes = Holes::of_run(records, maker)?;
-            take_survey(records, (old, &bundles), (&making, &holes, false), &mut behind)?;
-            let rows = Rc::new(NewRows { making, behind: behind.into(), holes, bundles });
-            examine(records, old, &rows, |it| {
+            let bundles = &made.bundles.intersection(&own);
+            let input = RunInput {
+                records,
+                sources: vec![published.clone()],
+                whole: vec![],
+                bundles,
+                ends,
+            };
+            let behind = Provenance { chains: chains.clone(), ..input.provenance(old.id)? };
+            lookups::refuse_smaller_namesakes(&target, bundles, &behind)?;
+            let making = Making {
+                is_update: made.making.is_update,
+                ..Making::planned(made.making.functions, &input, old.id)
+            };
+            let rows = NewRows::of(making, behind, Holes::of_run(records, maker)?, bundles);
+            examine(&target, &rows.surveyed(&target, false)?, |it| {
                 reasons.absorb(it.reasons);
                 reasons.note_reorg(records, old, it.recorded, it.held.made_by().bundle)?;
                 unproven.push(it.held);
@@ -144,60 +143,29 @@ pub fn of_publish(
 
 /// Adds to what is `behind` a run that is being opened all that its commits will be judged by.
 pub(crate) fn open(
-    records: &dyn Records,
-    target: &Table,
-    (request, recipe, holes): (&Open, &Recipe, &Holes),
+    target: &Pinned,
+    (request, input): (&Open, &RunInput),
+    holes: Holes,
     behind: &mut Provenance,
 ) -> Result<()> {
     if request.guarded {
-        lookups::refuse_smaller_namesakes(records, (target, &request.bundles), behind)?;
+        lookups::refuse_smaller_namesakes(target, input.bundles, behind)?;
     }
-    let mut making =
-        Making { is_update: recipe.is_update, ..Making::of_recipes(target.id, [recipe]) };
+    let mut functions = vec![request.digest.clone()];
     if let Some(remaking) = request.remaking() {
-        let steps =
-            records.find_many(remaking.steps.iter().map(|it| keys::writer(target.id, it.run)))?;
-        making.functions =
+        let steps = target
+            .records
+            .find_many(remaking.steps.iter().map(|it| keys::writer(target.id(), it.run)))?;
+        functions =
             steps.iter().flatten().filter_map(|it| Some(it.recipe()?.digest.clone())).collect();
     }
-    take_survey(
-        records,
-        (target, &request.bundles),
-        (&making, holes, request.remaking().is_some()),
-        behind,
-    )
-}
-
-/// It may read a census of each bundle, and so is spared where no rows could need it. The sources of a refresh
-/// do not lag.
-fn take_survey(
-    records: &dyn Records,
-    (target, bundles): (&Table, &BundleSet),
-    (making, holes, is_refresh): (&Making, &Holes, bool),
-    behind: &mut Provenance,
-) -> Result<()> {
-    let is_import = |id| behind.read.iter().any(|it| it.0 == id);
-    if making.sources.keys().all(|it| is_import(it.id)) && behind.spanned.is_empty() {
-        return Ok(());
-    }
-    let (makers, mut is_repeat) = (making::makers(records, target, bundles)?, true);
-    for (run, own) in &makers {
-        for old in Made::by(records, run)?.iter().filter(|it| it.bundles.intersects(own)) {
-            let sides = [&Provenance::of_run(records, run)?, &*behind];
-            is_repeat = is_repeat
-                && NewRows::repeat(
-                    making,
-                    old,
-                    old.answering_sources(records, target.id, sides)?.as_ref(),
-                );
-        }
-    }
-    if !(makers.is_empty() || is_repeat && is_refresh) {
-        behind.survey = survey::of_sources(records, making, bundles, &holes.missing)?;
-    }
-    if !is_repeat {
-        behind.survey.vouched = survey::vouched(records, &behind.spanned)?;
-    }
+    let new = NewRows::of(
+        Making::planned(functions, input, target.id()),
+        behind.clone(),
+        holes,
+        input.bundles,
+    );
+    behind.survey.clone_from(&new.surveyed(target, request.remaking().is_some())?.behind.survey);
     Ok(())
 }
 
@@ -211,47 +179,30 @@ struct UnprovenBundle<'a> {
 
 /// Judges each bundle with rows that the `new` ones would replace.
 fn examine(
-    records: &dyn Records,
-    target: &Table,
+    target @ &Pinned { records, .. }: &Pinned,
     new: &Rc<NewRows>,
     mut take: impl FnMut(UnprovenBundle) -> Result<()>,
 ) -> Result<()> {
-    let mut extents = summaries::at(records, target, target.version, &new.bundles)?;
+    let (mut extents, known) = (target.held(&new.bundles)?, KnownImports::default());
     extents.retain(|it| it.rows > 0);
-    let known = KnownImports::default();
     for (maker, own) in summaries::by_maker(&extents) {
-        let recorded = Rc::new(Provenance::of_run(records, maker)?);
-        if NewRows::have_sole_import(&new.behind, &recorded) {
-            continue;
-        }
-        for old in Made::by(records, maker)? {
-            let Some(rule) = Replacement::of((records, &known), target.id, new, (&old, &recorded))?
-            else {
-                continue;
-            };
-            for bundles in old
-                .bundles
-                .intersection(&own)
-                .iter()
-                .collect_vec()
-                .chunks(lowered(BUNDLES_PER_READ))
-            {
-                let censuses = Censuses::load(
-                    records,
-                    bundles.iter().flat_map(|it| rule.needs(*it)).collect(),
-                )?;
-                let each = bundles
-                    .iter()
-                    .map(|it| Result::Ok((*it, rule.judge(records, *it, &censuses)?)));
+        let recorded = &Rc::new(Provenance::of_run(records, maker)?);
+        for (its, rule) in Replacement::all((records, &known), target.id(), new, (maker, recorded))?
+        {
+            for page in pages(&its.intersection(&own), BUNDLES_PER_READ) {
+                let censuses =
+                    Censuses::load(records, page.iter().flat_map(|it| rule.needs(it)).collect())?;
+                let each =
+                    page.iter().map(|it| Result::Ok((it, rule.judge(records, it, &censuses)?)));
                 let verdicts: Vec<_> =
                     each.filter_ok(|it| !matches!(it.1, Verdict::Free)).try_collect()?;
-                let mut contents = contents(records, target.id, verdicts.iter().map(|it| it.0))?;
+                let mut contents = contents(records, target.id(), verdicts.iter().map(|it| it.0))?;
                 for (bundle, verdict) in verdicts {
                     match (verdict, contents.remove(&bundle).filter(|it| it.rows() > 0)) {
                         (Verdict::Free, _) | (_, None) => {}
                         (Verdict::Fewer(it), Some(_)) => return Err(it.refusal(&target.name)),
                         (Verdict::Unproven { reasons, is_edit }, Some(held)) => {
-                            take(UnprovenBundle { held, recorded: &recorded, reasons, is_edit })?;
+                            take(UnprovenBundle { held, recorded, reasons, is_edit })?;
                         }
                     }
                 }

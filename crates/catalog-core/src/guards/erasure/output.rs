@@ -2,10 +2,9 @@
 //! their answer means.
 
 use itertools::Itertools;
-use rebundle_model::BlockSet;
 use rebundle_model::inspection::{Difference, KeptRows, Side, Sides, Unproven};
 use rebundle_model::schema::Column;
-use rebundle_model::{Problem, TableName};
+use rebundle_model::{BlockSet, Problem, TableName};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::overhang::Overhang;

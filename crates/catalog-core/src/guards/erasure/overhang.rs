@@ -6,28 +6,23 @@
 
 use std::collections::BTreeSet;
 
-use itertools::chain;
-use rebundle_model::census::ForecastQuestion;
-use rebundle_model::flow::Drift;
+use itertools::{Itertools, chain};
+use rebundle_model::flow::{Drift, Flow};
 use rebundle_model::schema::{Column, ColumnType};
-use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{
-    BlockRange, BlockSet, BundleSet, RunId, RunSeq, TableId, TableName, list_ranges,
-};
+use rebundle_model::{BlockSet, BundleSet, RunId, RunSeq, TableName, list_ranges};
 
+use super::rule::NewRows;
 use crate::lineage::ends::Reach;
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
-use crate::lineage::recipes::{self, onwards};
-use crate::lineage::whole::add_spanned;
-use crate::lineage::{applied, coverage, drift, provenance, retracted};
+use crate::lineage::pinned::Pinned;
+use crate::lineage::run_input::RunInput;
+use crate::lineage::sets::{blocks_before, blocks_from, try_united};
+use crate::lineage::{applied, coverage, drift, recipes, retracted};
 use crate::state::censuses::Stamps;
-use crate::state::keys;
 use crate::state::provenance::{Drifts, Holes, Provenance};
 use crate::state::records::{Run, Table};
-use crate::state::store::Typed;
-use crate::state::summaries::{self, every_bundle};
-use crate::state::writers::Recipe;
+use crate::state::summaries::every_bundle;
 use crate::{Records, Result};
 
 /// The `blocks` of an `import` that rows may have moved to, and that the table will not have.
@@ -44,60 +39,50 @@ pub struct Overhang {
 }
 
 /// A run that is to replace rows.
-struct NewRows<'a> {
+struct Writing<'a> {
     provenance: &'a Provenance,
     drifts: &'a Drifts,
-    /// What it reads by the bundle.
-    sources: Vec<(TableId, TableVersion)>,
-    /// Whether it reads any table but its target.
-    reads_others: bool,
-    /// The blocks that it writes.
-    written: BlockSet,
-    /// The target's others, and those that it was never meant to have.
-    elsewhere: BlockSet,
+    /// Of what it reads by the bundle.
+    reach: Reach<'a>,
+    /// The blocks that the target will have, and those that it was never meant to.
+    has: BlockSet,
 }
 
 impl Overhang {
-    /// For a `run` that replaces the rows of that `maker`.
+    /// For a `run`, with its ID and provenance, that replaces rows with the `old` provenance.
     pub fn of(
-        records: &dyn Records,
-        target: &Table,
+        target @ &Pinned { records, .. }: &Pinned,
         run: &Run,
-        maker: &RunId,
+        (id, provenance): (&RunId, &Provenance),
+        old: &Provenance,
     ) -> Result<Option<Self>> {
-        if run.may_shrink || run.repairs.is_some() || target.pin().is_lookup() {
-            return Ok(None);
-        }
-        let id = applied::marker(records, target.id, run.opened.seq)?.expect("it has a function");
-        let provenance = Provenance::of_run(records, &id)?;
-        let Some(drifts) = provenance.drifts().filter(|it| it.rows > Drift::Fixed) else {
+        let is_guarded = !run.may_shrink && run.repairs.is_none() && !target.is_lookup;
+        let Some(drifts) = provenance.drifts().filter(|it| is_guarded && it.rows > Drift::Fixed)
+        else {
             return Ok(None);
         };
-        let recipes = recipes_of(records, run)?;
+        let steps = applied::by(records, target.id(), run.opened.seq)?;
+        let recipes = steps.iter().map(|it| &it.recipe).collect_vec();
+        // An update of only its own table reads nothing that has changed.
+        if recipes.iter().flat_map(|it| it.tables()).all(|it| it.id == target.id()) {
+            return Ok(None);
+        }
         // A later step's own table is the output of the one before.
-        let later = recipes[1..].iter().flat_map(|it| &it.inputs).filter(|it| it.id != target.id);
+        let later = recipes[1..].iter().flat_map(|it| &it.inputs).filter(|it| it.id != target.id());
+        let sources = chain(&recipes[0].inputs, later).map(|it| (it.id, it.version)).collect_vec();
+        let (sources, holes) = (Pinned::all(records, &sources)?, Holes::of_run(records, id)?);
+        let mut new = Writing::of(target, (provenance, &drifts), &sources, (&run.bundles, &holes))?;
         let asked = recipes[0].asked.as_ref().and_then(|it| it.blocks.ranges().first());
-        let mut elsewhere = other_blocks(records, target, &run.bundles)?
-            .union(&BlockRange { start: 0, end: asked.map_or(0, |it| it.start) }.into());
+        new.has = new.has.union(&blocks_before(asked.map_or(0, |it| it.start)));
         if let Some(terms) = &run.remakes {
-            let others = of_other_passes(records, target, &terms.remade.recipe)?;
-            elsewhere = elsewhere.union(&(&others.difference(&run.bundles)).into());
+            let others = of_other_passes(records, &target.table, &terms.remade.recipe)?;
+            new.has = new.has.union(&(&others.difference(&run.bundles)).into());
         }
-        let new = NewRows {
-            provenance: &provenance,
-            drifts: &drifts,
-            sources: chain(&recipes[0].inputs, later).map(|it| (it.id, it.version)).collect(),
-            reads_others: recipes.iter().flat_map(Recipe::tables).any(|it| it.id != target.id),
-            written: BlockSet::from(&run.bundles).difference(&Holes::of_run(records, &id)?.missing),
-            elsewhere,
-        };
-        let Some((import, blocks)) = new.overhang(records, maker)? else { return Ok(None) };
+        let Some((import, blocks)) = new.overhang(old)? else { return Ok(None) };
         // Even a retracted block's total may count blocks that still stand.
-        let excused = match recipes.iter().any(can_move_rows) {
+        let excused = match recipes.into_iter().any(can_move_rows) {
             true => BlockSet::default(),
-            false => {
-                retracted::behind(records, &Provenance::of_run(records, maker)?, &run.bundles)?
-            }
+            false => retracted::behind(records, old, &run.bundles)?,
         };
         let command = match run.remakes {
             Some(_) => format!("rebundle refresh {} --allow-shrink", target.name),
@@ -129,34 +114,34 @@ impl Overhang {
     }
 }
 
-impl NewRows<'_> {
-    /// The first import with blocks that the target will not have, and that the rows of that `maker` may move to.
-    fn overhang(
-        &self,
-        records: &dyn Records,
-        maker: &RunId,
-    ) -> Result<Option<(TableName, BlockSet)>> {
-        // An update of only its own table reads nothing that has changed.
-        if !self.reads_others {
-            return Ok(None);
-        }
-        let (old, reach) =
-            (Provenance::of_run(records, maker)?.spanned, Reach::of(records, &self.sources)?);
-        let has = self.written.union(&self.elsewhere);
+impl<'a> Writing<'a> {
+    fn of(
+        target: &Pinned<'a>,
+        (provenance, drifts): (&'a Provenance, &'a Drifts),
+        sources: &[Pinned],
+        (bundles, holes): (&BundleSet, &Holes),
+    ) -> Result<Self> {
+        let Pinned { records, table, version, .. } = target;
+        let others = coverage::at(*records, table, *version, &every_bundle().difference(bundles))?;
+        let has = others.blocks.union(&BlockSet::from(bundles).difference(&holes.missing));
+        Ok(Self { provenance, drifts, reach: Reach::of(*records, sources)?, has })
+    }
+
+    /// The first import with blocks that the target will not have, and that the `old` rows may move to.
+    fn overhang(&self, old: &Provenance) -> Result<Option<(TableName, BlockSet)>> {
         for (id, name, _, stamps) in self.provenance.spanned.iter() {
-            let then = || old.iter().filter(|it| it.0 == id);
+            let then = || old.spanned.states_of(id);
             let shared = |all: BundleSet, its: &Stamps| all.difference(&stamps.shared_with(its));
             let changed =
-                then().next().map(|_| then().map(|it| it.3).fold(stamps.bundles(), shared));
+                then().next().map(|_| then().map(|it| it.1).fold(stamps.bundles(), shared));
             let changed = BlockSet::from(&changed.unwrap_or_default());
             if changed.is_empty() && !self.drifts.is_moved_by(id) {
                 continue;
             }
-            let Some(has) = reach.in_chain_of(id, stamps, &has)? else { continue };
-            let read = BlockRange { start: 0, end: self.drifts.end_of(id) };
-            let outside =
-                BlockSet::from(&stamps.bundles()).intersection(&read.into()).difference(&has);
-            let later = BlockSet::from(&onwards(0)).difference(&up_to_the_end(&has));
+            let Some(has) = self.reach.in_chain_of((id, stamps), &self.has)? else { continue };
+            let read = BlockSet::from(&stamps.bundles())
+                .intersection(&blocks_before(self.drifts.end_of(id)));
+            let (outside, later) = (read.difference(&has), blocks_from(has.end()));
             // Sources often begin at different blocks, so only new files count before the end.
             let mut blocks = outside.intersection(&changed).difference(&later);
             // Even old blocks may draw rows, after an edit or a fix of any table between.
@@ -174,48 +159,20 @@ impl NewRows<'_> {
 
 /// The bundles that a run would replace, if it may have an overhang.
 pub(super) fn watched(
-    records: &dyn Records,
-    ForecastQuestion { reads, whole, flow, ends, .. }: &ForecastQuestion,
-    target: &Table,
+    target: &Pinned,
+    input: &RunInput,
+    flow: &Flow,
+    new: &NewRows,
 ) -> Result<BundleSet> {
-    let pin = |&(id, version): &(TableId, TableVersion)| {
-        Ok(TablePin { version, ..coverage::retained(records, id, version)?.pin() })
-    };
-    let sources = reads.sources.iter().map(pin).collect::<Result<Vec<_>>>()?;
-    let plan = (Some(flow), &*target.block_column);
-    let drifts = drift::of_run(records, [&sources, whole], &reads.bundles, plan)?;
-    let Some(drifts) = drifts.filter(|it| it.rows > Drift::Fixed) else {
+    let drifts = drift::of_run(input, Some(flow), &target.table.block_column)?;
+    let reads_others = input.tables().any(|it| it.0.id() != target.id());
+    let Some(drifts) = drifts.filter(|it| reads_others && it.rows > Drift::Fixed) else {
         return Ok(BundleSet::default());
     };
-    let mut provenance = provenance::of_run(records, &reads.sources, target.id, &reads.bundles)?;
-    add_spanned(records, whole.iter().map(|it| (it.id, it.version)), &mut provenance)?;
-    let missing = coverage::of_run(records, &reads.sources, &reads.bundles, ends)?.missing;
-    let new = NewRows {
-        provenance: &provenance,
-        drifts: &drifts,
-        sources: reads.sources.clone(),
-        reads_others: chain(&sources, whole).any(|it| it.id != target.id),
-        written: BlockSet::from(&reads.bundles).difference(&missing),
-        elsewhere: other_blocks(records, target, &reads.bundles)?,
-    };
-    let held = summaries::at(records, target, target.version, &reads.bundles)?;
-    let mut watched = BundleSet::default();
-    for (maker, bundles) in summaries::by_maker(&held) {
-        if new.overhang(records, maker)?.is_some() {
-            watched = watched.union(&bundles);
-        }
-    }
-    Ok(watched)
-}
-
-fn up_to_the_end(blocks: &BlockSet) -> BlockSet {
-    BlockRange { start: 0, end: blocks.hull().map_or(0, |it| it.end) }.into()
-}
-
-/// Those that a `table` has outside these `bundles`.
-fn other_blocks(records: &dyn Records, table: &Table, bundles: &BundleSet) -> Result<BlockSet> {
-    let others = every_bundle().difference(bundles);
-    Ok(coverage::at(records, table, table.version, &others)?.blocks.difference(&bundles.into()))
+    let new =
+        Writing::of(target, (&new.behind, &drifts), &input.sources, (input.bundles, &new.holes))?;
+    let held = target.made(input.bundles)?.into_iter();
+    try_united(held.map(|(old, its)| Ok(new.overhang(&old)?.map(|_| its).unwrap_or_default())))
 }
 
 /// The bundles that a refresh can make with other recipes than its pass's `own`.
@@ -225,7 +182,7 @@ fn of_other_passes(records: &dyn Records, table: &Table, own: &[RunSeq]) -> Resu
         let mut covered = Vec::new();
         for input in runs.iter().flat_map(|it| history.recipe(*it).tables()) {
             match input.table_now(records)? {
-                Some(it) if it.id == table.id || it.pin().is_lookup() => {}
+                Some(it) if it.id == table.id || it.is_lookup() => {}
                 Some(it) => covered.push(coverage::of(records, &it)?.blocks),
                 None => covered.push(BlockSet::default()),
             }
@@ -236,13 +193,4 @@ fn of_other_passes(records: &dyn Records, table: &Table, own: &[RunSeq]) -> Resu
             .union(&lags.fold(claimed.intersection(&any.bundles()), |due, it| due.difference(&it)));
     }
     Ok(all)
-}
-
-/// Oldest first.
-fn recipes_of(records: &dyn Records, run: &Run) -> Result<Vec<Recipe>> {
-    let (table, seq) = (run.opened.table, run.opened.seq);
-    Ok(match records.find(&keys::remake(table, seq))? {
-        Some(remake) => remake.steps.into_iter().map(|it| it.1).collect(),
-        None => Vec::from_iter(records.require(&keys::writer(table, seq))?.recipe().cloned()),
-    })
 }

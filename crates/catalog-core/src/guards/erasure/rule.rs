@@ -16,13 +16,15 @@ use std::rc::Rc;
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleId, BundleSet, TableId};
+use rebundle_model::{BundleId, BundleSet, RunId, TableId};
 
 use super::complete::{Censuses, Flaw};
 use super::fewer::Fewer;
 use super::import::{Import, KnownImports};
 use super::reasons::Reasons;
 use crate::lineage::making::{self, Made, Making, Source};
+use crate::lineage::pinned::Pinned;
+use crate::lineage::survey;
 use crate::state::provenance::{Holes, Provenance};
 use crate::{Records, Result};
 
@@ -65,9 +67,42 @@ pub enum Verdict {
 }
 
 impl NewRows {
+    pub fn of(making: Making, behind: Provenance, holes: Holes, bundles: &BundleSet) -> Self {
+        Self { making, behind: behind.into(), holes, bundles: bundles.clone() }
+    }
+
+    /// With their survey. That may read a census of each bundle, and so is spared where no rows of the `target` could
+    /// need it. The sources of a refresh do not lag.
+    pub fn surveyed(mut self, target: &Pinned, is_refresh: bool) -> Result<Rc<Self>> {
+        let (records, imports) = (target.records, self.behind.read.ids());
+        if self.making.sources.keys().all(|it| imports.contains(&it.id))
+            && self.behind.spanned.is_empty()
+        {
+            return Ok(self.into());
+        }
+        let (makers, mut is_repeat) = (making::makers(target, &self.bundles)?, true);
+        for (run, own) in &makers {
+            let sides = [&Provenance::of_run(records, run)?, &*self.behind];
+            for old in Made::by(records, run)?.iter().filter(|it| it.bundles.intersects(own)) {
+                is_repeat = is_repeat
+                    && self.repeat(old, &old.answering_sources(records, target.id(), sides)?);
+            }
+        }
+        let behind = Rc::make_mut(&mut self.behind);
+        if !(makers.is_empty() || is_repeat && is_refresh) {
+            behind.survey =
+                survey::of_sources(records, &self.making, &self.bundles, &self.holes.missing)?;
+        }
+        if !is_repeat {
+            behind.survey.vouched = survey::vouched(records, &behind.spanned)?;
+        }
+        Ok(self.into())
+    }
+
     /// Whether they only repeat, with the same `sources`, how the `old` ones were made.
-    pub fn repeat(making: &Making, old: &Made, sources: Option<&BTreeSet<Source>>) -> bool {
-        making.has_functions_of(&old.making) && sources.is_some_and(|it| making.has_sources(it))
+    fn repeat(&self, old: &Made, sources: &Option<BTreeSet<Source>>) -> bool {
+        self.making.has_functions_of(&old.making)
+            && sources.as_ref().is_some_and(|it| self.making.has_sources(it))
     }
 
     /// Whether one import is `behind` them and behind the `recorded` rows, and no table between lags.
@@ -79,44 +114,52 @@ impl NewRows {
 }
 
 impl Replacement {
-    /// None if all those bundles are free, whatever their imports hold.
-    pub fn of(
+    /// For each way in which a `maker`'s bundles were made, unless those are free whatever their imports hold.
+    pub fn all(
         (records, known): (&dyn Records, &KnownImports),
         target: TableId,
         new: &Rc<NewRows>,
-        (old, recorded): (&Made, &Rc<Provenance>),
-    ) -> Result<Option<Self>> {
-        let sources = old.answering_sources(records, target, [recorded, &new.behind])?;
-        if NewRows::repeat(&new.making, old, sources.as_ref()) && new.behind.survey.lags.is_empty()
-        {
-            return Ok(None);
+        (maker, recorded): (&RunId, &Rc<Provenance>),
+    ) -> Result<Vec<(BundleSet, Self)>> {
+        let mut found = Vec::new();
+        if NewRows::have_sole_import(&new.behind, recorded) {
+            return Ok(found);
         }
-        let now = match &sources {
-            Some(it) if new.making.has_sources(it) => None,
-            Some(it) => Some(making::behind(records, it, &new.making, &new.bundles)?),
-            None => Some(Provenance::clone(recorded)),
-        };
-        let all =
-            [&*new.behind, &**recorded].into_iter().chain(&now).flat_map(Provenance::all_imports);
-        let mut imports = BTreeMap::new();
-        for (id, name, dataset, _) in all {
-            imports.insert(id, known.get(records, id, name, dataset.is_some())?);
+        for old in Made::by(records, maker)? {
+            let sources = old.answering_sources(records, target, [recorded, &new.behind])?;
+            if new.repeat(&old, &sources) && new.behind.survey.lags.is_empty() {
+                continue;
+            }
+            let now = match &sources {
+                Some(it) if new.making.has_sources(it) => None,
+                Some(it) => Some(making::behind(records, it, &new.making, &new.bundles)?),
+                None => Some(Provenance::clone(recorded)),
+            };
+            let all = [&*new.behind, &**recorded]
+                .into_iter()
+                .chain(&now)
+                .flat_map(Provenance::all_imports);
+            let mut imports = BTreeMap::new();
+            for (id, name, dataset, _) in all {
+                imports.insert(id, known.get(records, id, name, dataset.is_some())?);
+            }
+            for id in new.behind.survey.replacers.values() {
+                imports.extend(known.living(records, *id)?.map(|it| (*id, it)));
+            }
+            let mut it = Self {
+                is_unchanged: new.making.has_functions_of(&old.making),
+                new: new.clone(),
+                recorded: recorded.clone(),
+                read_before: old.making.sources,
+                sources,
+                now,
+                imports,
+                fewer_of_whole: None,
+            };
+            it.fewer_of_whole = it.fewer_of_whole(records)?;
+            found.push((old.bundles, it));
         }
-        for id in new.behind.survey.replacers.values() {
-            imports.extend(known.living(records, *id)?.map(|it| (*id, it)));
-        }
-        let mut it = Self {
-            is_unchanged: new.making.has_functions_of(&old.making),
-            new: new.clone(),
-            recorded: recorded.clone(),
-            read_before: old.making.sources.clone(),
-            sources,
-            now,
-            imports,
-            fewer_of_whole: None,
-        };
-        it.fewer_of_whole = it.fewer_of_whole(records)?;
-        Ok(Some(it))
+        Ok(found)
     }
 
     /// It needs the `censuses` that [`Self::needs`] names.
@@ -134,12 +177,11 @@ impl Replacement {
         if let Some(fewer) = self.fewer(records, bundle)? {
             return Ok(Verdict::Fewer(fewer));
         }
-        let Sides { new, recorded, now } = self.sides(bundle);
-        let is_on_old_imports = new == now || new == recorded;
-        if is_on_old_imports && (self.is_unchanged || new.len() == 1) {
+        let sides @ Sides { new, recorded, now } = &self.sides(bundle);
+        if self.is_free_on_old_imports(sides) {
             return Ok(Verdict::Free);
         }
-        let mut reasons = Reasons::default();
+        let (is_on_old_imports, mut reasons) = (new == now || new == recorded, Reasons::default());
         for (import, flaw) in self.flaws(bundle, censuses) {
             match flaw {
                 Flaw::Unvouched => reasons.add_unvouched(&self.imports[&import]),
@@ -147,7 +189,7 @@ impl Replacement {
             }
         }
         let comers = new.iter().filter(|it| !now.contains(it) && !recorded.contains(it));
-        for (comer, goer) in iproduct!(comers, self.goers(&now, &new)) {
+        for (comer, goer) in iproduct!(comers, self.goers(now, new)) {
             let [comer, goer] = [comer, &goer].map(|it| &self.imports[it]);
             if comer.is_second_export_of(goer) {
                 reasons.add_second_export(comer, goer);
@@ -163,13 +205,12 @@ impl Replacement {
         })
     }
 
-    /// Whether [`Self::judge`] may ask which imports are complete.
-    pub fn asks_for_proof(&self, bundle: BundleId) -> bool {
-        let Sides { new, recorded, now } = self.sides(bundle);
-        !((new == now || new == recorded) && (self.is_unchanged || new.len() == 1))
+    /// By the first two cases, which ask of no import whether it is complete.
+    pub fn is_free_on_old_imports(&self, Sides { new, recorded, now }: &Sides) -> bool {
+        (new == now || new == recorded) && (self.is_unchanged || new.len() == 1)
     }
 
-    fn sides(&self, bundle: BundleId) -> Sides {
+    pub fn sides(&self, bundle: BundleId) -> Sides {
         let new =
             BTreeSet::from_iter(self.new.behind.imports_at(bundle).map(|it| self.stand_in(it)));
         // One that is declared to replace an old import is that import. The way back is a move like any other.
@@ -211,7 +252,7 @@ impl Replacement {
 }
 
 /// The imports behind one bundle.
-struct Sides {
+pub struct Sides {
     new: BTreeSet<TableId>,
     recorded: BTreeSet<TableId>,
     now: BTreeSet<TableId>,

@@ -1,17 +1,17 @@
 //! The check of one swap. It reads the records of a few runs and tables, and at most that bundle's censuses.
 
-use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use rebundle_model::{BundleId, BundleSet, JobId, RunId, list_ranges};
+use rebundle_model::{BundleSet, JobId, RunId, list_ranges};
 
 use super::complete::{self, Censuses};
 use super::import::KnownImports;
 use super::output::Comparison;
 use super::overhang::Overhang;
 use super::rule::{NewRows, Replacement, Verdict};
-use crate::lineage::making::{Made, Making};
+use crate::lineage::cache::Cache;
+use crate::lineage::making::Making;
+use crate::lineage::pinned::Pinned;
 use crate::lineage::{arms, retracted};
 use crate::state::keys;
 use crate::state::provenance::{Holes, Provenance};
@@ -34,21 +34,13 @@ pub(crate) enum Objection {
 /// Decodes each run's records once for all the commits of a request.
 #[derive(Default)]
 pub(crate) struct Swaps {
-    behind: RefCell<BTreeMap<RunId, Rc<Behind>>>,
+    behind: Cache<RunId, Provenance>,
     /// They are all that an empty bundle needs, and far smaller.
-    holes: RefCell<BTreeMap<RunId, Rc<Holes>>>,
+    holes: Cache<RunId, Holes>,
     imports: KnownImports,
     /// Both are by the makers of the held rows and of the new ones. Bundles without a rule are free.
-    rules: RefCell<BTreeMap<[RunId; 2], Rules>>,
-    overhangs: RefCell<BTreeMap<[RunId; 2], Option<Overhang>>>,
-}
-
-type Rules = Vec<(BundleSet, Rc<Replacement>)>;
-
-/// What one run has recorded of its input.
-struct Behind {
-    provenance: Rc<Provenance>,
-    holes: Rc<Holes>,
+    rules: Cache<[RunId; 2], Vec<(BundleSet, Rc<Replacement>)>>,
+    overhangs: Cache<[RunId; 2], Option<Overhang>>,
 }
 
 impl Swaps {
@@ -81,10 +73,7 @@ impl Swaps {
         new: &Content,
     ) -> Result<Option<Objection>> {
         let job = new.made_by();
-        if self.holes(records, job)?.missing.overlaps(job.bundle.blocks())
-            && let [old, new] = [held.made_by(), job].map(|it| self.behind(records, it))
-            && let Some(reason) = new?.lacks_blocks_of(records, &*old?, job.bundle)?
-        {
+        if let Some(reason) = self.lacking_blocks(records, [held.made_by(), job])? {
             return Ok(Some(Objection::Refused(reason)));
         }
         if held.files.is_empty() {
@@ -109,17 +98,19 @@ impl Swaps {
                 // An edit that has lost its declaration since the submit may still prove itself.
                 Verdict::Unproven { mut reasons, .. } if !sabotaged.by(Sabotage::NoOutputRule) => {
                     if run.remakes.is_none() {
-                        reasons.note_reorg(records, target, &old.provenance, job.bundle)?;
+                        reasons.note_reorg(records, target, &old, job.bundle)?;
                     }
                     keep = Some(reasons.unproven());
                 }
                 Verdict::Free | Verdict::Fewer(_) | Verdict::Unproven { .. } => {}
             }
         }
-        let overhang = match behind.provenance.spanned.is_empty() {
-            true => None,
-            false => self.overhang(records, (run, target), [held, new])?,
-        };
+        let (makers, mut overhang) = ([held.made_by(), job].map(|it| it.run.clone()), None);
+        if !behind.spanned.is_empty() {
+            let find =
+                || Overhang::of(&Pinned::now(records, target), run, (&job.run, &behind), &old);
+            overhang = Rc::unwrap_or_clone(self.overhangs.get(&makers, find)?);
+        }
         let new = (new, &run.opened.columns[..], &*target.block_column);
         Ok(Comparison::new(records, target, held, new, keep, overhang)?.map(Objection::Uncompared))
     }
@@ -141,80 +132,52 @@ impl Swaps {
         if held.files.is_empty() {
             return Ok(None);
         }
-        let (mut known, makers) =
-            (self.rules.borrow_mut(), [held.made_by(), job].map(|it| it.run.clone()));
-        if !known.contains_key(&makers) {
+        let rules = self.rules.get(&[held.made_by(), job].map(|it| it.run.clone()), || {
             let (old, behind) = (self.behind(records, held.made_by())?, self.behind(records, job)?);
-            let mut rules = Vec::new();
-            if !NewRows::have_sole_import(&behind.provenance, &old.provenance) {
-                let new = Rc::new(NewRows {
-                    making: Making::of_run(records, run)?,
-                    behind: behind.provenance.clone(),
-                    holes: Holes::clone(&behind.holes),
-                    bundles: run.bundles.clone(),
-                });
-                for made in Made::by(records, &makers[0])? {
-                    let (known, table) = ((records, &self.imports), run.opened.table);
-                    let rule = Replacement::of(known, table, &new, (&made, &old.provenance))?;
-                    rules.extend(rule.map(|it| (made.bundles, Rc::new(it))));
-                }
+            if NewRows::have_sole_import(&behind, &old) {
+                return Ok(Vec::new());
             }
-            known.insert(makers.clone(), rules);
-        }
-        Ok(known[&makers].iter().find(|it| it.0.contains(job.bundle)).map(|it| it.1.clone()))
-    }
-
-    fn overhang(
-        &self,
-        records: &dyn Records,
-        (run, target): (&Run, &Table),
-        rows: [&Content; 2],
-    ) -> Result<Option<Overhang>> {
-        let (mut known, makers) =
-            (self.overhangs.borrow_mut(), rows.map(|it| it.made_by().run.clone()));
-        if !known.contains_key(&makers) {
-            known.insert(makers.clone(), Overhang::of(records, target, run, &makers[0])?);
-        }
-        Ok(known[&makers].clone())
+            let (making, holes) =
+                (Making::of_run(records, run)?, Holes::of_run(records, &job.run)?);
+            let new = Rc::new(NewRows { making, behind, holes, bundles: run.bundles.clone() });
+            let all = Replacement::all(
+                (records, &self.imports),
+                run.opened.table,
+                &new,
+                (&held.made_by().run, &old),
+            )?;
+            Ok(all.into_iter().map(|it| (it.0, it.1.into())).collect())
+        })?;
+        Ok(rules.iter().find(|it| it.0.contains(job.bundle)).map(|it| it.1.clone()))
     }
 
     fn holes(&self, records: &dyn Records, job: &JobId) -> Result<Rc<Holes>> {
-        if let Some(known) = self.holes.borrow().get(&job.run) {
-            return Ok(known.clone());
-        }
-        let holes = Rc::new(Holes::of_run(records, &job.run)?);
-        self.holes.borrow_mut().insert(job.run.clone(), holes.clone());
-        Ok(holes)
+        self.holes.get(&job.run, || Holes::of_run(records, &job.run))
     }
 
-    fn behind(&self, records: &dyn Records, job: &JobId) -> Result<Rc<Behind>> {
-        let mut known = self.behind.borrow_mut();
-        if !known.contains_key(&job.run) {
-            let provenance = Rc::new(Provenance::of_run(records, &job.run)?);
-            let holes = self.holes(records, job)?;
-            known.insert(job.run.clone(), Rc::new(Behind { provenance, holes }));
-        }
-        Ok(known[&job.run].clone())
+    fn behind(&self, records: &dyn Records, job: &JobId) -> Result<Rc<Provenance>> {
+        self.behind.get(&job.run, || Provenance::of_run(records, &job.run))
     }
-}
 
-impl Behind {
-    /// Why it may not replace the `old` rows of a bundle, if those have blocks that it lacks.
-    fn lacks_blocks_of(
+    /// Why the `new` job may not replace the rows of the `old`, if those have blocks that it lacks.
+    fn lacking_blocks(
         &self,
         records: &dyn Records,
-        old: &Self,
-        bundle: BundleId,
+        [old, new]: [&JobId; 2],
     ) -> Result<Option<String>> {
-        let [had, has] = [old, self].map(|it| it.holes.within(&bundle.blocks().into()));
-        let lacking = has.missing.difference(&had.missing.union(&had.unsure));
-        let mut lacking =
-            lacking.difference(&retracted::behind(records, &old.provenance, &lacking.bundles())?);
+        let missing = self.holes(records, new)?.within(&new.bundle.blocks().into()).missing;
+        if missing.is_empty() {
+            return Ok(None);
+        }
+        let (had, [old, now]) =
+            (self.holes(records, old)?, [self.behind(records, old)?, self.behind(records, new)?]);
+        let mut lacking = missing.difference(&had.missing.union(&had.unsure));
+        lacking = lacking.difference(&retracted::behind(records, &old, &lacking.bundles())?);
         if !lacking.is_empty() {
-            let [had, now] = [old, self].map(|it| it.provenance.within(&every_bundle()));
+            let [had, now] = [&old, &now].map(|it| it.within(&every_bundle()));
             let of_heirs = retracted::behind_heirs(records, [&had, &now], &[], &lacking.bundles())?;
-            let abandoned = arms::abandoned(&old.provenance, &now, bundle);
-            lacking = lacking.difference(&of_heirs.all()).difference(&abandoned);
+            lacking =
+                lacking.difference(&of_heirs.all().union(&arms::abandoned(&old, &now, new.bundle)));
         }
         let blocks = (!lacking.is_empty()).then(|| list_ranges(lacking.ranges()));
         Ok(blocks.map(|it| format!("the input lacks blocks {it}, which the table has")))

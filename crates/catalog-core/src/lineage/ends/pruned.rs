@@ -1,17 +1,15 @@
 //! Tables keep the bundles that they made from an import's pruned blocks. Those are never due again.
 
 use itertools::Itertools;
-use rebundle_model::{BlockRange, BundleSet, Problem, TableId};
+use rebundle_model::{BundleSet, Problem, TableId};
 
 use super::{Source, Target};
 use crate::lineage::applied::Applied;
+use crate::lineage::pinned::Pinned;
+use crate::lineage::sets::try_united;
 use crate::lineage::stale::Sources;
-use crate::state::{load, marks};
+use crate::state::load;
 use crate::{Records, Result};
-
-pub(crate) fn before(end: u64) -> BundleSet {
-    BundleSet::covering([BlockRange { start: 0, end }])
-}
 
 /// 0 for a target, and for an import that has all its blocks.
 pub(crate) fn kept_from(records: &dyn Records, table: TableId) -> Result<u64> {
@@ -36,32 +34,23 @@ pub(crate) fn start(
 }
 
 /// The bundles that these functions made from blocks which have since been pruned.
-pub(crate) fn made_from(sources: &mut Sources, applied: &[Applied]) -> Result<BundleSet> {
-    let mut found = Vec::new();
-    for Applied { recipe, bundles, .. } in applied {
-        for input in &recipe.inputs {
-            let from = sources.kept_from(input)?;
-            if from > 0 {
-                let read = marks::bundles_of(&input.marks.map()).intersection(bundles);
-                found.extend_from_slice(read.intersection(&before(from)).ranges());
-            }
-        }
-    }
-    Ok(BundleSet::covering(found))
+pub(crate) fn made_from(sources: &Sources, applied: &[Applied]) -> Result<BundleSet> {
+    let inputs =
+        applied.iter().flat_map(|it| it.recipe.inputs.iter().map(|own| (own, &it.bundles)));
+    try_united(inputs.map(|(it, bundles)| {
+        Ok(sources.pruned(it)?.intersection(bundles).intersection(&it.bundles()))
+    }))
 }
 
-pub(super) fn refuse_to_read_whole(records: &dyn Records, whole: &[Source]) -> Result<()> {
-    for id in whole.iter().map(|it| it.pin.0).unique() {
-        let from = kept_from(records, id)?;
-        if let Some(table) = load::table_with_id(records, id)?.filter(|_| from > 0) {
-            return Err(Problem::invalid(format!(
-                "the function reads `{}` whole, and its blocks before {from} have been pruned",
-                table.name
-            ))
-            .hint("read a table that was made from it. A new copy has only the later blocks"));
-        }
+pub(super) fn refuse_to_read_whole(Pinned { records, table, .. }: &Pinned) -> Result<()> {
+    match kept_from(*records, table.id)? {
+        0 => Ok(()),
+        from => Err(Problem::invalid(format!(
+            "the function reads `{}` whole, and its blocks before {from} have been pruned",
+            table.name
+        ))
+        .hint("read a table that was made from it. A new copy has only the later blocks")),
     }
-    Ok(())
 }
 
 /// For a union of chains that writes nothing before `start`. No row of such a source could reach the table.

@@ -2,13 +2,13 @@
 //! would hide a source that lags in the arm of another.
 
 use itertools::Itertools;
-use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockSet, TableId};
+use rebundle_model::BlockSet;
 
 use super::unions::known_chains;
-use super::{behind, coverage_of};
 use crate::lineage::chains::{self, Chain};
-use crate::state::censuses::Stamps;
+use crate::lineage::pinned::Pinned;
+use crate::state::provenance::State;
+use crate::state::summaries::every_bundle;
 use crate::{Records, Result};
 
 /// Of the tables that a run reads by the bundle.
@@ -26,22 +26,20 @@ struct Part {
 }
 
 impl<'a> Reach<'a> {
-    pub fn of(records: &'a dyn Records, sources: &[(TableId, TableVersion)]) -> Result<Self> {
+    pub fn of(records: &'a dyn Records, sources: &[Pinned]) -> Result<Self> {
         let are_several = |parts: &[Part]| {
             let all = parts.iter().flat_map(|it| it.chains.clone()).collect_vec();
             known_chains(records, &[all]).map(|it| it[0].len() > 1)
         };
         let mut parts = Vec::new();
-        for &pin in sources.iter().unique() {
-            let (made, blocks) = (behind(records, pin)?, coverage_of(records, pin)?.blocks);
-            let (known, mut own) = (chains::behind(records, &made.kept)?, Vec::new());
-            for import in made.kept.iter().map(|it| it.0).unique() {
-                let read = blocks.intersection(&(&made.kept.bundles_of(import)).into());
-                own.push(Part {
-                    chains: known.iter().filter(|it| it.import == import).cloned().collect(),
-                    blocks: read.difference(&made.unread.of([&import])),
-                });
-            }
+        for source in sources.iter().unique_by(|it| it.pin()) {
+            let (made, blocks) = (source.provenance(&every_bundle())?, source.blocks()?);
+            let known = chains::behind(records, &made.kept)?;
+            let part = |import| Part {
+                chains: known.iter().filter(|it| it.import == import).cloned().collect(),
+                blocks: blocks.intersection(&made.blocks_of(import)),
+            };
+            let own = made.kept.ids().into_iter().map(part).collect_vec();
             if are_several(&own)? {
                 parts.extend(own);
             } else {
@@ -56,8 +54,7 @@ impl<'a> Reach<'a> {
     /// of other chains, whose heights say nothing of that one's.
     pub fn in_chain_of(
         &self,
-        import: TableId,
-        stamps: &Stamps,
+        (import, stamps): State,
         blocks: &BlockSet,
     ) -> Result<Option<BlockSet>> {
         let (its, mut same) = (chains::of(self.records, import, stamps)?, Vec::new());

@@ -8,12 +8,14 @@ use itertools::Itertools;
 use rebundle_model::ends::{Ends, Spans};
 use rebundle_model::{BlockRange, BlockSet, BundleSet, Coverage, TableId};
 
-use super::{Union, coverage_of};
+use super::Union;
 use crate::lineage::applied::Applied;
-use crate::lineage::{arms, chains, coverage};
-use crate::state::provenance::{Imports, Provenance};
+use crate::lineage::pinned::Pinned;
+use crate::lineage::sets::blocks_from;
+use crate::lineage::{arms, chains, coverage, provenance};
+use crate::state::provenance::Imports;
 use crate::state::records::Table;
-use crate::state::{marks, summaries};
+use crate::state::summaries;
 use crate::{Records, Result};
 
 /// What a table has of the blocks that a function is to write.
@@ -34,9 +36,8 @@ impl Target {
         let inputs = inputs.filter(|it| it.0.id != table.id);
         for same in inputs.into_group_map_by(|it| (&it.0.name, it.0.id)).into_values() {
             let blocks = same.iter().flat_map(|(input, Applied { bundles, .. })| {
-                let its = marks::bundles_of(&input.marks.map()).intersection(bundles);
-                let its = BlockSet::from(&its).intersection(&input.read().into());
-                its.ranges().to_vec()
+                let its = BlockSet::from(&input.bundles().intersection(bundles));
+                its.intersection(&input.read().into()).ranges().to_vec()
             });
             let blocks = blocks.collect::<BlockSet>().intersection(&has.blocks);
             read.push((same[0].0.table_now(records)?.map(|it| it.id), blocks));
@@ -81,7 +82,7 @@ impl Union<'_> {
             };
             if hull(&at).start < span.start {
                 let earlier = BlockRange { end: span.start, ..hull(&at) };
-                let unsure = coverage_of(self.records, source.pin)?.unsure();
+                let unsure = Pinned::load(self.records, source.pin)?.coverage()?.unsure();
                 needed =
                     needed.union(&BlockSet::from(earlier).difference(&unsure).difference(pruned));
             }
@@ -98,8 +99,10 @@ impl Union<'_> {
     /// The blocks beyond these `ends` that a `target` has, and no longer needs. The spans reach as far as it
     /// needs any of the sources, so it keeps only what came from others.
     pub fn gone(&self, target: &Target, ends: &Ends) -> Result<BlockSet> {
-        let before = BlockRange { start: 0, end: ends.extent().map_or(u64::MAX, |it| it.end) };
-        let beyond = target.has.blocks.difference(&before.into());
+        let beyond = target
+            .has
+            .blocks
+            .intersection(&blocks_from(ends.extent().map_or(u64::MAX, |it| it.end)));
         let of_others = self.left_out(target).intersection(&beyond);
         Ok(beyond.difference(&of_others).union(&arms::gone(self.records, target.id, &of_others)?))
     }
@@ -124,8 +127,8 @@ impl Union<'_> {
             now.extend(&self.imports[*other], &summaries::every_bundle());
             tables.push(self.sources[*other].pin.0);
         }
-        let retracted = arms::retracted(self.records, target.id, &had, (&now, &tables))?;
-        Ok(had.difference(&retracted))
+        let (retracted, _) = arms::trace(self.records, target.id, &had, Some((&now, &tables)))?;
+        Ok(had.difference(&retracted.of(&now.ids())))
     }
 
     /// The blocks that a `target` has from tables which are no longer read, and from imports whose place a
@@ -134,9 +137,8 @@ impl Union<'_> {
         let (left_out, mut found) = (self.left_out(target), BlockSet::default());
         let held = summaries::held(self.records, target.id, &left_out.bundles())?;
         let reads = |imports: &Imports, import| imports.iter().any(|it| it.0 == import);
-        for (maker, its) in summaries::by_maker(&held) {
-            let old = Provenance::of_run(self.records, maker)?;
-            for (import, .., stamps) in old.imports() {
+        for (old, its) in provenance::by_maker(self.records, &held)? {
+            for (import, stamps) in old.states() {
                 let chains = chains::of(self.records, import, stamps)?;
                 if reads(&self.imports[at], import)
                     || !self.imports.iter().any(|it| reads(it, import))

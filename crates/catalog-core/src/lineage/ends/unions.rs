@@ -9,8 +9,9 @@ use itertools::Itertools;
 use rebundle_model::TableId;
 use rebundle_model::ends::Arms;
 
-use super::{Source, behind};
+use super::Source;
 use crate::lineage::chains::{self, Chain};
+use crate::lineage::pinned::Pinned;
 use crate::state::provenance::Imports;
 use crate::{Records, Result};
 
@@ -36,8 +37,8 @@ impl<'a> Union<'a> {
         if hulls().all_equal() || hulls().contains(&None) {
             return Ok(None);
         }
-        let imports: Vec<_> =
-            sources.iter().map(|it| behind(records, it.pin).map(|it| it.kept)).try_collect()?;
+        let imports = sources.iter().map(|it| Pinned::load(records, it.pin)?.imports());
+        let imports: Vec<_> = imports.try_collect()?;
         let chains: Vec<_> = imports.iter().map(|it| chains::behind(records, it)).try_collect()?;
         let known = known_chains(records, &chains)?;
         if planned.is_empty() && known.iter().all(|it| it.len() < 2) {
@@ -75,7 +76,7 @@ pub(super) fn known_chains(
     let key = |it: &Chain| (it.import, it.label.0.clone());
     let all = sources.iter().flatten().unique_by(|it| key(it));
     // Most can be told from those that show most.
-    let all = all.sorted_by_key(|it| (it.name.is_id(), it.with_hashes.bundles().len())).rev();
+    let all = all.sorted_by_key(|it| (it.name.is_id(), it.with_hashes.len())).rev();
     let (all, mut distinct) = (all.collect_vec(), Vec::<&Chain>::new());
     let may_be = |chain: &Chain, distinct: &[&Chain]| -> Result<Vec<usize>> {
         let each = distinct.iter().map(|it| chains::differ(records, chain, it));

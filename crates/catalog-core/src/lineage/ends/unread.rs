@@ -1,44 +1,31 @@
 //! Keeps the blocks that an arm of a union did not read out of a run's provenance.
 
-use std::collections::BTreeMap;
-
-use rebundle_model::ends::Ends;
-use rebundle_model::table::TableVersion;
-use rebundle_model::{BlockSet, BundleSet, TableId};
-
-use crate::lineage::provenance;
+use crate::Result;
+use crate::lineage::run_input::RunInput;
+use crate::lineage::sets::blocks_from;
 use crate::state::provenance::{Imports, Provenance, Voids};
-use crate::{Records, Result};
 
-/// For a `run` over these `bundles` of its `sources`. An import is unread where none of them gives it.
+/// Of a `run` with that input. An import is unread where none of its sources gives it.
 pub(crate) fn record(
-    records: &dyn Records,
-    sources: &[(TableId, TableVersion)],
-    (ends, bundles): (&Ends, &BundleSet),
+    RunInput { sources, bundles, ends, .. }: &RunInput,
     run: &mut Provenance,
 ) -> Result<()> {
     if ends.spans.is_empty() && (run.unread.is_empty() || sources.len() < 2) {
         return Ok(());
     }
-    let mut read = BTreeMap::<TableId, BlockSet>::new();
-    for &pin in sources {
-        let behind = provenance::of_run(records, &[pin], pin.0, bundles)?;
-        for (import, .., stamps) in behind.imports() {
-            let mut own =
-                BlockSet::from(&stamps.bundles()).difference(&behind.unread.of(&[import]));
-            if let Some(span) = ends.spans.get(&pin.0) {
-                own = own.intersection(&(*span).into());
-            }
-            let all = read.entry(import).or_default();
-            *all = all.union(&own);
-        }
+    let (mut read, mut imports, mut unread) =
+        (Voids::default(), Imports::default(), Voids::default());
+    for source in sources {
+        let behind = source.provenance(bundles)?;
+        let span = ends.spans.get(&source.id()).map_or(blocks_from(0), |it| (*it).into());
+        behind.states().for_each(|it| read.add(it.0, &behind.blocks_of(it.0).intersection(&span)));
     }
-    let (mut imports, mut unread) = (Imports::default(), Voids::default());
     for (import, name, dataset, stamps) in run.read.iter() {
-        let bundles = read.get(&import).map(BlockSet::bundles).unwrap_or_default();
-        imports.add(import, name, dataset, stamps.within(&bundles));
+        imports.add(import, name, dataset, stamps.within(&read.of([&import]).bundles()));
     }
-    read.iter().for_each(|(import, its)| unread.add(*import, &its.widened().difference(its)));
+    for (import, its) in run.states().map(|it| (it.0, read.of([&it.0]))) {
+        unread.add(import, &its.widened().difference(&its));
+    }
     (run.read, run.unread) = (imports, unread);
     Ok(())
 }

@@ -4,16 +4,15 @@ use itertools::Itertools;
 use rebundle_model::{BundleSet, RunSeq};
 
 use super::{Cause, Leftover};
-use crate::lineage::history::{Bases, History};
+use crate::Result;
 use crate::lineage::likeness::Likeness;
 use crate::lineage::recipes::{self, Recipes, is_alike};
+use crate::lineage::rows::Rows;
+use crate::lineage::sets::united;
 use crate::state::load;
-use crate::{Records, Result};
 
 pub(super) fn leftovers(
-    records: &dyn Records,
-    history: &History,
-    bases: &Bases,
+    &Rows { records, ref history, ref bases, .. }: &Rows,
 ) -> Result<Vec<Leftover>> {
     let remade = bases.lowest_makers().filter(|it| history.find(it.1).is_none()).collect_vec();
     if remade.is_empty() {
@@ -58,7 +57,5 @@ fn meant_for(recipes: &Recipes, run: RunSeq) -> BundleSet {
     let claimed = recipes.bundles.iter().filter(|it| it.0.contains(&run)).map(|it| it.1);
     let doubted =
         recipes.unknown.iter().filter(|it| it.rival == run && !recipes.unfinished.contains(&run));
-    BundleSet::covering(
-        claimed.chain(doubted.map(|it| &it.bundles)).flat_map(BundleSet::ranges).copied(),
-    )
+    united(claimed.chain(doubted.map(|it| &it.bundles)))
 }

@@ -5,54 +5,41 @@ use std::collections::BTreeMap;
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::flow::Drift;
-use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleSet, Problem, UnixMillis, list_ranges};
+use rebundle_model::{BundleSet, Problem, RunSeq, UnixMillis, list_ranges};
 
 use super::{Cause, Leftover};
 use crate::lineage::applied::{self, Applied};
-use crate::lineage::history::{Bases, History};
+use crate::lineage::pinned::Pinned;
+use crate::lineage::rows::Rows;
+use crate::lineage::sets::united;
 use crate::lineage::stale;
 use crate::lineage::whole::unwritten;
-use crate::state::records::Table;
-use crate::state::store::Typed;
+use crate::state::summaries::every_bundle;
 use crate::state::writers::Recipe;
-use crate::state::{keys, summaries};
 use crate::{Records, Result};
 
-/// Among `bases`, which the table had at `version`. Each marks them all, since a row of any bundle may
-/// be missing or doubled.
-pub(super) fn leftovers(
-    records: &dyn Records,
-    history: &History,
-    bases: &Bases,
-    version: TableVersion,
-) -> Result<Vec<Leftover>> {
-    let all = summaries::every_bundle();
-    let moving = bases.bundles(&all, |its| its.iter().any(|it| can_move_rows(history.recipe(*it))));
+/// Each marks all of these `rows` that can move, since a row of any bundle may be missing or doubled.
+pub(super) fn leftovers(rows: &Rows) -> Result<Vec<Leftover>> {
+    let can_move =
+        |basis: &[RunSeq]| basis.iter().any(|it| can_move_rows(rows.history.recipe(*it)));
+    let moving = rows.bases.bundles(&every_bundle(), can_move);
     if moving.is_empty() {
         return Ok(Vec::new());
     }
-    let table = records.require(&keys::table(history.table))?;
-    let applied =
-        applied::of(records, history, &history.bases_at(records, &table, version, &all)?)?;
-    let found = to_remake(records, history, &applied)?.into_iter();
+    let found = to_remake(rows.records, &rows.others(&every_bundle())?.applied()?)?.into_iter();
     Ok(found.map(|it| Leftover { bundles: moving.clone(), ..it }).collect())
 }
 
 /// The bundles that keep a table from being whole until they are made again. `applied` are all of its.
-pub(crate) fn to_remake(
-    records: &dyn Records,
-    history: &History,
-    applied: &[Applied],
-) -> Result<Vec<Leftover>> {
-    let has = bundles_of(applied);
+pub(crate) fn to_remake(records: &dyn Records, applied: &[Applied]) -> Result<Vec<Leftover>> {
+    let has = united(applied.iter().map(|it| &it.bundles));
     let moving = applied.iter().filter(|it| can_move_rows(&it.recipe)).collect_vec();
     let remade = moving.iter().filter(|it| it.remake.is_some());
     let last: BTreeMap<_, _> = remade.map(|it| (it.run, &it.recipe)).collect();
     let versions = |it: &Recipe| it.whole.iter().map(|it| (it.id, it.version)).collect_vec();
     let recipes = moving.iter().map(|it| &it.recipe);
     let recipes = recipes.unique_by(|it| (&it.digest, versions(it))).collect_vec();
-    let runs = unwritten::runs(records, history, moving.iter().copied())?;
+    let runs = unwritten::runs(records, &moving)?;
     let timed = runs.iter().filter(|it| moving_clock(it.0).is_some()).collect_vec();
     let leftovers = runs.iter().filter_map(|(it, run, progress)| {
         // By the order of runs, and not of times, so that any refresh ends this.
@@ -83,19 +70,15 @@ pub(crate) fn to_remake(
 
 /// Refuses a run of `bundles` that would at once leave the table's others behind.
 pub(crate) fn refuse_to_leave_behind(
-    records: &dyn Records,
-    table: &Table,
+    table: &Pinned,
     recipe: &Recipe,
     bundles: &BundleSet,
 ) -> Result<()> {
     if !can_move_rows(recipe) {
         return Ok(());
     }
-    let history = History::load(records, table.id)?;
-    let others = summaries::every_bundle().difference(bundles);
-    let bases = history.bases_at(records, table, table.version, &others)?;
-    let mut left = BundleSet::default();
-    for it in applied::of(records, &history, &bases)? {
+    let (records, mut left) = (table.records, BundleSet::default());
+    for it in table.rows(&every_bundle().difference(bundles))?.applied()? {
         if recipe.drift != Drift::Fixed && has_another_clock(&it, applied::clock(recipe, None)) {
             return Err(Problem::conflict(format!(
                 "the function's rows can move between bundles as `now()` changes, so a run that leaves \
@@ -168,8 +151,4 @@ fn has_another_clock(old: &Applied, new: Option<UnixMillis>) -> bool {
 fn has_same_input(recipe: &Recipe, other: &Recipe) -> bool {
     let [own, its] = [recipe, other].map(|it| it.whole.iter().map(|it| (it.id, &it.marks)));
     own.eq(its)
-}
-
-fn bundles_of(applied: &[Applied]) -> BundleSet {
-    BundleSet::covering(applied.iter().flat_map(|it| it.bundles.ranges()).copied())
 }

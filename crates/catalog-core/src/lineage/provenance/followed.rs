@@ -6,24 +6,22 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::{BundleSet, TableId};
 
+use crate::lineage::pinned::Pinned;
 use crate::lineage::stale;
 use crate::state::ancestry::unite;
 use crate::state::censuses::Stamps;
-use crate::state::provenance::Provenance;
-use crate::state::records::{Dependence, Table, TableKind};
+use crate::state::records::{Dependence, Table};
 use crate::state::store::Typed;
-use crate::state::{keys, load, summaries};
+use crate::state::summaries::{self, every_bundle};
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// Each import, with the bundles that follow it.
 type Followed = BTreeMap<TableId, BundleSet>;
 
-pub(crate) fn by_any(
-    records: &dyn Records,
-    tables: impl IntoIterator<Item = TableId>,
-) -> Result<BTreeSet<TableId>> {
+pub(crate) fn by_any(records: &dyn Records, tables: &[TableId]) -> Result<BTreeSet<TableId>> {
     let (mut found, mut known) = (BTreeSet::new(), BTreeMap::new());
-    for id in tables {
+    for &id in tables {
         if let Some(table) = load::whole_table(records, id)? {
             found.extend(walk(records, &table, &mut known)?.into_keys());
         }
@@ -34,8 +32,8 @@ pub(crate) fn by_any(
 /// The bundles of a target that name an import which they no longer follow, and which has changed there.
 pub(crate) fn parted(records: &dyn Records, table: &Table) -> Result<BundleSet> {
     let (followed, mut found) = (walk(records, table, &mut BTreeMap::new())?, BundleSet::default());
-    for (maker, its) in summaries::by_maker(&summaries::current(records, table)?) {
-        for (id, .., stamps) in Provenance::of_run(records, maker)?.imports() {
+    for (behind, its) in Pinned::now(records, table).made(&every_bundle())? {
+        for (id, stamps) in behind.states() {
             let read =
                 stamps.within(&followed.get(&id).map_or(its.clone(), |it| its.difference(it)));
             if !read.bundles().is_empty()
@@ -54,7 +52,7 @@ fn walk(
     table: &Table,
     known: &mut BTreeMap<TableId, Followed>,
 ) -> Result<Followed> {
-    if matches!(table.kind, TableKind::Imported(_)) {
+    if table.is_import() {
         return Ok([(table.id, summaries::every_bundle())].into());
     } else if let Some(found) = known.get(&table.id) {
         return Ok(found.clone());
@@ -69,11 +67,8 @@ fn walk(
     {
         let Some(source) = input.table_now(records)? else { continue };
         for (import, its) in walk(records, &source, known)? {
-            unite(
-                &mut found,
-                import,
-                &if is_whole { bundles.clone() } else { bundles.intersection(&its) },
-            );
+            let own = if is_whole { bundles.clone() } else { bundles.intersection(&its) };
+            unite(&mut found, import, &own);
         }
     }
     known.insert(table.id, found.clone());

@@ -4,64 +4,46 @@ pub mod versions;
 
 use std::collections::BTreeMap;
 
-use itertools::Itertools;
+use itertools::{Itertools, chain};
 use rebundle_model::flow::Drift;
-use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, list_ranges};
 
-use crate::lineage::applied::{self, Applied};
+use crate::lineage::applied::Applied;
 use crate::lineage::half_rewritten::moved::can_move_rows;
-use crate::lineage::history::History;
+use crate::lineage::pinned::Pinned;
+use crate::lineage::rows::Rows;
+use crate::lineage::run_input::RunInput;
+use crate::lineage::sets::united;
 use crate::lineage::{coverage, drift, reach};
+use crate::state::load;
 use crate::state::provenance::Provenance;
-use crate::state::records::{Progress, Run, Table, TableKind};
-use crate::state::summaries::Extent;
+use crate::state::records::{Progress, Run};
+use crate::state::summaries::{self, every_bundle};
 use crate::state::writers::Recipe;
-use crate::state::{load, summaries};
 use crate::{Records, Result};
 
-pub(super) fn refuse(records: &dyn Records, table: &Table, pin: &TablePin) -> Result<()> {
-    if matches!(table.kind, TableKind::Imported(_)) {
+pub(super) fn refuse(it @ Pinned { records, table, name, .. }: &Pinned) -> Result<()> {
+    if table.is_import() || refusal(&it.rows(&every_bundle())?)?.is_none() {
         return Ok(());
     }
-    let history = History::load(records, table.id)?;
-    if refusal(records, table, &history, pin.version)?.is_none() {
-        return Ok(());
-    }
-    Err(refusal(records, table, &history, table.version)?.unwrap_or(Problem::outdated(&pin.name)))
+    Err(refusal(&Rows::present(*records, table)?)?.unwrap_or(Problem::outdated(name)))
 }
 
 /// Each with the run or remake that applied it.
 pub(crate) fn runs<'a>(
     records: &dyn Records,
-    history: &History,
-    applied: impl Iterator<Item = &'a Applied>,
+    applied: &[&'a Applied],
 ) -> Result<Vec<(&'a Applied, Run, Progress)>> {
-    let applied = applied.collect_vec();
-    let runs = load::runs(records, applied.iter().map(|it| applier(history, it)))?;
-    let with_run = |it: &'a Applied| {
-        let (run, progress) = runs[applier(history, it)].clone();
-        (it, run, progress)
-    };
-    Ok(applied.into_iter().map(with_run).collect())
+    let runs = load::runs(records, applied.iter().map(|it| &it.by))?;
+    Ok(applied.iter().map(|it| (*it, runs[&it.by].0.clone(), runs[&it.by].1)).collect())
 }
 
-fn applier<'a>(history: &'a History, applied: &'a Applied) -> &'a RunId {
-    applied.remake.as_ref().map_or_else(|| &history.get(applied.run).run, |it| &it.0)
-}
-
-fn refusal(
-    records: &dyn Records,
-    table: &Table,
-    history: &History,
-    version: TableVersion,
-) -> Result<Option<Problem>> {
-    let (name, all) = (&table.name, summaries::every_bundle());
-    let held = summaries::at(records, table, version, &all)?;
-    if held.is_empty() {
+fn refusal(rows: &Rows) -> Result<Option<Problem>> {
+    let (records, name) = (rows.records, &rows.table.name);
+    if rows.held.is_empty() {
         // A reorg may have taken all that its run wrote.
         let mut is_emptied = false;
-        for (writer, recipe) in history.standing() {
+        for (writer, recipe) in rows.history.standing() {
             is_emptied |= still_due(records, recipe, writer.bundles.clone())?.is_empty();
         }
         return Ok((!is_emptied).then(|| {
@@ -71,24 +53,16 @@ fn refusal(
             .hint(format!("first finish the run that makes `{name}`, or start a new one"))
         }));
     }
-    let gap = gaps(records, table, history, &held, &mut BTreeMap::new())?.found.into_iter().next();
-    Ok(gap.map(|it| {
-        Problem::conflict(format!(
-            "the function reads `{name}` whole, and that has a gap: {}",
-            it.cause(name)
-        ))
-        .hint(it.way_on(name))
+    Ok(gaps(rows, &mut BTreeMap::new())?.found.first().map(|it| {
+        let cause = it.cause(name);
+        Problem::conflict(format!("the function reads `{name}` whole, and that has a gap: {cause}"))
+            .hint(it.way_on(name))
     }))
 }
 
 /// Its blocks do not show that some of its rows are missing or doubled.
-pub(crate) fn refuse_to_publish(
-    records: &dyn Records,
-    table: &Table,
-    history: &History,
-) -> Result<()> {
-    let (name, held) = (&table.name, summaries::current(records, table)?);
-    let Gaps { found, .. } = gaps(records, table, history, &held, &mut BTreeMap::new())?;
+pub(crate) fn refuse_to_publish(rows: &Rows) -> Result<()> {
+    let (name, found) = (&rows.table.name, gaps(rows, &mut BTreeMap::new())?.found);
     found.iter().find(|it| it.has_moved_rows).map_or(Ok(()), |it| {
         Err(Problem::conflict(format!(
             "`{name}` is half rewritten: its rows can move between bundles, and {}",
@@ -99,19 +73,14 @@ pub(crate) fn refuse_to_publish(
 }
 
 /// The bundles that these sources have yet to write, and that rows may have moved to or from.
-pub(crate) fn of_sources(records: &dyn Records, sources: &[TablePin]) -> Result<BundleSet> {
-    let mut all = BundleSet::default();
-    for pin in sources {
-        let table = coverage::retained(records, pin.id, pin.version)?;
-        if drift::has_moving_rows(records, &table)? {
-            let history = History::load(records, table.id)?;
-            let held = summaries::at(records, &table, pin.version, &summaries::every_bundle())?;
-            let Gaps { found, .. } = gaps(records, &table, &history, &held, &mut BTreeMap::new())?;
-            let moved = found.iter().filter(|it| it.has_moved_rows);
-            all = moved.fold(all, |all, it| all.union(&it.bundles));
+pub(crate) fn of_sources(input: &RunInput) -> Result<BundleSet> {
+    let mut all = Vec::new();
+    for source in &input.sources {
+        if drift::has_moving_rows(input.records, &source.table)? {
+            all.extend(gaps(&source.rows(&every_bundle())?, &mut BTreeMap::new())?.found);
         }
     }
-    Ok(all)
+    Ok(united(all.iter().filter(|it| it.has_moved_rows).map(|it| &it.bundles)))
 }
 
 /// The `bundles` that a `run` has left unwritten in its `table`.
@@ -153,22 +122,15 @@ struct Gaps {
     drift: Drift,
 }
 
-/// What a table that has the `held` bundles lacks for its own runs' sake, and then for its sources'.
-fn gaps(
-    records: &dyn Records,
-    table: &Table,
-    history: &History,
-    held: &[Extent],
-    seen: &mut BTreeMap<TableId, Gaps>,
-) -> Result<Gaps> {
+/// What a table with just these `rows` lacks for its own runs' sake, and then for its sources'.
+fn gaps(rows: &Rows, seen: &mut BTreeMap<TableId, Gaps>) -> Result<Gaps> {
+    let &Rows { records, ref table, ref held, .. } = rows;
     seen.insert(table.id, Gaps { found: Vec::new(), drift: Drift::Fixed });
     let has = BundleSet::covering(held.iter().map(|it| it.blocks));
-    let applied = applied::of(records, history, &history.bases(held))?;
+    let applied = rows.applied()?;
     let (mut missing, mut found, mut inherited) = (Vec::new(), Vec::new(), Vec::new());
-    let runs = runs(records, history, applied.iter())?;
-    let mut overall = Drift::Fixed;
-    for (own @ Applied { recipe, .. }, run, progress) in &runs {
-        let id = applier(history, own);
+    let (runs, mut overall) = (runs(records, &applied.iter().collect_vec())?, Drift::Fixed);
+    for (own @ Applied { recipe, by: id, .. }, run, progress) in &runs {
         let gap = |bundles, is_refresh, has_moved_rows| Gap {
             bundles,
             table: table.name.clone(),
@@ -176,14 +138,11 @@ fn gaps(
             is_refresh,
             has_moved_rows,
         };
-        let older = runs.iter().filter(|it| it.1.opened.seq < run.opened.seq).map(|it| it.0);
-        let mixed = |read, bundles: &BundleSet| {
-            Result::Ok(gap(
-                versions::mixed(records, own, read, older.clone(), bundles)?,
-                true,
-                true,
-            ))
-        };
+        let older = runs.iter().filter(|it| it.1.opened.seq < run.opened.seq);
+        let older = &older.map(|it| it.0).collect_vec();
+        let moved = |bundles| gap(bundles, true, true);
+        let mixed =
+            |read, bundles: &_| versions::mixed(records, own, read, older, bundles).map(moved);
         let mut drift = if can_move_rows(recipe) { recipe.drift } else { Drift::Fixed };
         let proven = Provenance::of_run(records, id)?.drifts();
         let (movers, watched) =
@@ -192,29 +151,25 @@ fn gaps(
             drift = Drift::Moves;
         }
         // A table that totals its own source is half rewritten instead.
-        if !movers.is_empty() && !can_move_rows(recipe) {
-            for read in recipe.whole.iter().map(|it| (it, true)).filter(|it| !movers.contains(it)) {
-                found.push(mixed(read, &run.bundles)?);
-            }
-            for read in &movers {
-                found.push(mixed(*read, &watched)?);
-            }
-        }
-        // No plan shows every way in which time can choose among rows.
         if !can_move_rows(recipe) {
-            let timed = versions::of_another_time(own, older.clone(), &run.bundles);
-            found.push(gap(timed, true, true));
+            let whole =
+                recipe.reads().filter(|it| it.1 && !movers.is_empty() && !movers.contains(it));
+            for (read, bundles) in
+                chain(whole.map(|it| (it, &run.bundles)), movers.iter().map(|it| (*it, &watched)))
+            {
+                found.push(mixed(read, bundles)?);
+            }
+            // No plan shows every way in which time can choose among rows.
+            found.push(moved(versions::of_another_time(own, older, &run.bundles)));
         }
         let asked =
             recipe.asked.as_ref().map_or_else(summaries::every_bundle, |it| it.blocks.clone());
         for input in &recipe.inputs {
-            let source = input.table_now(records)?;
-            let Some(source) = source.filter(|it| matches!(it.kind, TableKind::Target(_))) else {
+            let Some(source) = input.table_now(records)?.filter(|it| !it.is_import()) else {
                 continue;
             };
             if !seen.contains_key(&source.id) {
-                let history = History::load(records, source.id)?;
-                gaps(records, &source, &history, &summaries::current(records, &source)?, seen)?;
+                gaps(&Rows::present(records, &source)?, seen)?;
             }
             drift = drift.max(seen[&source.id].drift);
             if seen[&source.id].drift != Drift::Fixed {
@@ -234,11 +189,11 @@ fn gaps(
         }
         // Its source may have been mended since.
         if !recipe.unwritten_input.is_empty() {
-            let (unwritten, read) = (&recipe.unwritten_input, older.clone().chain([*own]));
+            let (unwritten, read) = (&recipe.unwritten_input, [&older[..], &[own]].concat());
             let lacking =
                 still_due(records, recipe, unwritten.intersection(&asked).difference(&has))?;
-            let stale = versions::stale(records, table, read, unwritten)?;
-            inherited.push(gap(stale.union(&lacking), true, true));
+            let stale = versions::stale(rows, &read, unwritten)?;
+            inherited.push(moved(stale.union(&lacking)));
         }
         let mut lacking = still_due(records, recipe, run.bundles.difference(&has))?;
         let absent = summaries::held(records, table.id, &lacking)?;

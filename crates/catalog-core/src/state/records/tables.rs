@@ -108,6 +108,14 @@ impl Table {
     pub fn retains(&self, version: TableVersion) -> bool {
         (self.oldest..=self.version).contains(&version)
     }
+
+    pub fn is_import(&self) -> bool {
+        matches!(self.kind, TableKind::Imported(_))
+    }
+
+    pub fn is_lookup(&self) -> bool {
+        self.block_column == rebundle_model::table::NO_BLOCK_COLUMN
+    }
 }
 
 impl Totals {

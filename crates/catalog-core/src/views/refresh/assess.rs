@@ -129,7 +129,7 @@ impl<'a> Assessor<'a> {
         let causes = stale::outdated(&mut self.sources, table, history, &applied)?;
         let clock = applied.iter().filter_map(Applied::clock).max();
         let mut found = Assessment { causes, blocks: has.clone(), clock, ..Assessment::default() };
-        for Applied { run, recipe, bundles, remake } in &applied {
+        for Applied { run, recipe, bundles, remake, .. } in &applied {
             let may_read =
                 recipe.may_read_clock.or(history.recipe(*run).may_read_clock) == Some(true);
             let clock =

@@ -28,7 +28,7 @@ pub(crate) use self::beside::made_beside;
 use self::graph::Graph;
 pub use self::standing::standings;
 use crate::commands::reservations;
-use crate::lineage::history::History;
+use crate::lineage::rows::Rows;
 use crate::lineage::{half_rewritten, stale};
 use crate::state::store::Typed;
 use crate::state::{keys, load};
@@ -132,7 +132,7 @@ pub fn lineage(records: &dyn Records, at: UnixMillis) -> Result<Vec<Lineage>> {
     let plans = plan_over(records, graph, &question)?.tables.into_iter().zip_eq(sources);
     let lineage = |(TablePlan { name: table, stale, work, .. }, sources)| {
         let stored = load::table(records, &table)?;
-        let left = half_rewritten::present(records, &stored, &History::load(records, stored.id)?)?;
+        let left = half_rewritten::leftovers(&Rows::present(records, &stored)?)?;
         let left = BundleSet::covering(left.iter().flat_map(|it| it.bundles.ranges()).copied());
         let (half_rewritten, blocked_by) = (left.len(), work.err());
         Ok(Lineage { table, sources, stale, half_rewritten, is_writable: true, blocked_by })

@@ -1,37 +1,38 @@
 //! Bundles that rest on an earlier version of some input than the table's others. Where that input moves
 //! rows, they may still have some that are now elsewhere, or lack some that have moved to them.
 
-use std::collections::BTreeMap;
+use std::slice;
 
+use itertools::Itertools;
 use rebundle_model::BundleSet;
 
-use crate::lineage::applied::{self, Applied};
+use crate::lineage::applied::Applied;
 use crate::lineage::drift;
 use crate::lineage::half_rewritten::moved::can_move_rows;
-use crate::lineage::history::History;
-use crate::lineage::stale::Sources;
+use crate::lineage::pinned::Pinned;
+use crate::lineage::rows::Rows;
+use crate::lineage::sets::{try_united, united};
+use crate::lineage::stale::{self, Sources};
 use crate::state::marks::Input;
 use crate::state::provenance::Drifts;
-use crate::state::records::{Dependence, Table};
-use crate::state::summaries;
+use crate::state::records::Dependence;
+use crate::state::summaries::every_bundle;
 use crate::state::writers::Recipe;
 use crate::{Records, Result};
 
 /// The inputs whose changes may move a function's rows between bundles, with whether each is read whole.
 pub(super) fn movers<'a>(recipe: &'a Recipe, proven: Option<&Drifts>) -> Vec<(&'a Input, bool)> {
-    let all = recipe.tables().enumerate().map(|(at, it)| (it, at >= recipe.inputs.len()));
-    all.filter(|(input, _)| proven.is_some_and(|it| it.is_moved_by(input.id))).collect()
+    recipe.reads().filter(|(input, _)| proven.is_some_and(|it| it.is_moved_by(input.id))).collect()
 }
 
 /// For a run of `bundles` that is about to open. Later, the versions that show it may have expired.
 pub(crate) fn left_behind(
-    records: &dyn Records,
-    table: &Table,
+    table: &Pinned,
     (recipe, proven): (&Recipe, Option<&Drifts>),
     bundles: &BundleSet,
 ) -> Result<BundleSet> {
     // A table that totals its own source is half rewritten instead.
-    let mut moving = movers(recipe, proven);
+    let (records, mut moving) = (table.records, movers(recipe, proven));
     moving.retain(|_| !can_move_rows(recipe));
     for input in &recipe.inputs {
         if let Some(source) = input.table_now(records)?
@@ -43,39 +44,32 @@ pub(crate) fn left_behind(
     if moving.is_empty() {
         return Ok(BundleSet::default());
     }
-    let history = History::load(records, table.id)?;
-    let others = summaries::every_bundle().difference(bundles);
-    let bases = history.bases_at(records, table, table.version, &others)?;
-    let applied = applied::of(records, &history, &bases)?;
-    let earlier = moving.into_iter().flat_map(|it| earlier(applied.iter(), it, &others));
-    changed(records, &Vec::from_iter(earlier))
+    let others = every_bundle().difference(bundles);
+    let applied = table.rows(&others)?.applied()?;
+    let applied = applied.iter().collect_vec();
+    changed(
+        records,
+        &moving.into_iter().flat_map(|it| earlier(&applied, it, &others)).collect_vec(),
+    )
 }
 
 /// Those of `bundles` whose bundled input has changed since these functions were `applied` to it.
-pub(super) fn stale<'a>(
-    records: &dyn Records,
-    table: &Table,
-    applied: impl Iterator<Item = &'a Applied>,
-    bundles: &BundleSet,
-) -> Result<BundleSet> {
-    let each = applied.flat_map(|it| {
-        it.recipe.inputs.iter().filter(|it| it.id != table.id && it.name != table.name).map(
-            |input| Dependence {
-                bundles: it.bundles.intersection(bundles),
-                input: input.clone(),
-                is_whole: false,
-            },
-        )
-    });
-    changed(records, &Vec::from_iter(each))
+pub(super) fn stale(rows: &Rows, applied: &[&Applied], bundles: &BundleSet) -> Result<BundleSet> {
+    let mut read = applied
+        .iter()
+        .flat_map(|it| stale::direct(rows.table.id, slice::from_ref(it)))
+        .collect_vec();
+    read.retain(|it| !it.is_whole && it.input.name != rows.table.name);
+    read.iter_mut().for_each(|it| it.bundles = it.bundles.intersection(bundles));
+    changed(rows.records, &read)
 }
 
 /// Those of `bundles` in which the `older` functions had other rows of an input than this one `read`.
-pub(super) fn mixed<'a>(
+pub(super) fn mixed(
     records: &dyn Records,
     own: &Applied,
     read @ (input, is_whole): (&Input, bool),
-    older: impl Iterator<Item = &'a Applied>,
+    older: &[&Applied],
     bundles: &BundleSet,
 ) -> Result<BundleSet> {
     let earlier = earlier(older, read, &bundles.difference(&own.bundles));
@@ -83,25 +77,21 @@ pub(super) fn mixed<'a>(
     let own = Dependence { bundles: own.bundles.clone(), input: input.clone(), is_whole };
     // The input may have gone back to their rows since.
     if found.is_empty() && !earlier.is_empty() && !changed(records, &[own])?.is_empty() {
-        return Ok(earlier.iter().fold(found, |all, it| all.union(&it.bundles)));
+        return Ok(united(earlier.iter().map(|it| &it.bundles)));
     }
     Ok(found)
 }
 
 /// Those of `bundles` in which the `older` functions had another `now()` than this one.
-pub(super) fn of_another_time<'a>(
-    own: &Applied,
-    older: impl Iterator<Item = &'a Applied>,
-    bundles: &BundleSet,
-) -> BundleSet {
-    let timed =
-        older.filter(|it| it.clock().zip(own.clock()).is_some_and(|(then, now)| then != now));
-    let timed = BundleSet::covering(timed.flat_map(|it| it.bundles.ranges()).copied());
+pub(super) fn of_another_time(own: &Applied, older: &[&Applied], bundles: &BundleSet) -> BundleSet {
+    let is_timed =
+        |it: &&&Applied| it.clock().zip(own.clock()).is_some_and(|(then, now)| then != now);
+    let timed = united(older.iter().filter(is_timed).map(|it| &it.bundles));
     timed.intersection(bundles).difference(&own.bundles)
 }
 
-fn earlier<'a>(
-    older: impl Iterator<Item = &'a Applied>,
+fn earlier(
+    older: &[&Applied],
     (input, is_whole): (&Input, bool),
     within: &BundleSet,
 ) -> Vec<Dependence> {
@@ -114,10 +104,10 @@ fn earlier<'a>(
         let bundles = bundles.intersection(within);
         (!bundles.is_empty()).then(|| Dependence { bundles, input: input.clone(), is_whole })
     };
-    older.take_while(|_| !within.is_empty()).filter_map(dependence).collect()
+    older.iter().copied().take_while(|_| !within.is_empty()).filter_map(dependence).collect()
 }
 
 fn changed(records: &dyn Records, all: &[Dependence]) -> Result<BundleSet> {
-    let mut sources = Sources::at(records, BTreeMap::new());
-    all.iter().try_fold(BundleSet::default(), |all, it| Ok(all.union(&sources.changed_since(it)?)))
+    let mut sources = Sources::new(records);
+    try_united(all.iter().map(|it| sources.changed_since(it)))
 }
