@@ -80,8 +80,11 @@ pub async fn files_in(
     let bundles = end.saturating_sub(start) / BUNDLE_BLOCKS + 2;
     let cost = table.map_or(0, |table| cost_of(&table, bundles));
     let build = |credit: Credit| {
-        shared
-            .read(move |it| Ok(credit.encode(read::files_in(it, (id, version), blocks, &bucket)?)))
+        shared.read(move |records| {
+            let mut files = read::files_in(records, (id, version), blocks, &bucket)?;
+            rebundle_catalog_core::checksums::demand_proofs(records, id, &mut files)?;
+            Ok(credit.encode(files))
+        })
     };
     let key = format!("files {id} {version:?} {blocks}");
     Ok(shared.node.answers().share(key, &caller.name(), cost, build).await?)

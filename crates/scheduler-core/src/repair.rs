@@ -69,6 +69,8 @@ impl CheckedRepair {
             mended,
             mandate: None,
             checks: Default::default(),
+            // Each step ends its own input. Another version of a source, which may be shorter, has no say in that.
+            ends: Default::default(),
             ..last
         };
         Ok(Self { request, digest, bundles, function })

@@ -169,3 +169,19 @@ fn a_filter_of_the_very_rows_that_were_read_before_loses_none_to_an_export() {
 fn a_move_after_a_filter_does_not_answer_for_a_table_that_was_made_before_it() {
     assert_holds(102_008_170);
 }
+
+#[test]
+fn an_import_is_complete_at_its_end_beside_one_that_is_unsure_of_later_blocks() {
+    [130_000_144, 130_002_261, 130_003_297].into_iter().for_each(assert_holds);
+}
+
+#[test]
+fn a_repair_is_not_cut_short_by_a_later_version_of_its_source() {
+    [130_002_780, 130_008_911].into_iter().for_each(assert_holds);
+}
+
+#[test]
+fn the_judge_knows_of_files_passed_over_bundles_removed_and_moves_after_an_edit() {
+    let seeds = [110_002_091, 130_003_043, 130_008_892, 130_004_337, 130_007_548, 130_004_888];
+    seeds.into_iter().for_each(assert_holds);
+}

@@ -68,7 +68,7 @@ pub(crate) fn unverified(records: &dyn Records, table: &Table) -> Result<Vec<Str
     Ok(files.map(|it| format!("s3://{}/{}", it.bucket, it.key)).collect())
 }
 
-/// Has a run's readers refuse the unverified files that they cannot prove, unless the user vouches for those.
+/// Has their readers refuse the unverified files that they cannot prove, unless the user vouches for those.
 pub fn demand_proofs(records: &dyn Records, id: TableId, files: &mut [SourceFile]) -> Result<()> {
     let mut unverified = files.iter_mut().filter(|it| it.origin.is_unverified).peekable();
     if unverified.peek().is_some() && !load::declarations(records, id)?.intact {

@@ -251,7 +251,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 None => create_target(txn, request, *new_table, columns, block_column),
             };
             let read = &RunInput::of(txn, [sources, whole_pins], bundles, ends)?;
-            let (target, holes) = (&Pinned::now(txn, &table), read.holes()?);
+            let target = &Pinned::now(txn, &table);
             let mut behind = read.provenance(table.id)?;
             unread::record(read, &mut behind)?;
             if ends.kept_until.is_some() {
@@ -259,7 +259,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             }
             whole::record(read, &mut behind)?;
             behind.chains = Clearance::changes(clearance.as_ref());
-            erasure::open(target, (request, read), holes.clone(), &mut behind)?;
+            let holes = erasure::open(target, request, read, &mut behind)?;
             let (planned, has_blocks) = (flow.as_deref(), !sources.is_empty());
             let flow = Flow::or_unknown(planned.filter(|_| has_blocks), columns, sources.len());
             behind.only_grows = read.only_grows(planned)?;

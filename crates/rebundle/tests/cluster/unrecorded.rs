@@ -79,10 +79,39 @@ fn a_run_reads_an_old_file_only_on_a_proof_or_the_users_word() {
     refused(run(whole, "whole"), "`rebundle declare rotten --intact`");
     cluster.ok("import odd s3://rebundle/odd");
     refused(run(&greatest("odd"), "c"), "`rebundle declare odd --intact`");
-    assert_eq!(cluster.ok("query --csv 'select max(n) as n from odd'").stdout, "n\n4\n");
+
     cluster.ok("declare odd --intact");
     run(&greatest("odd"), "d").exits(0);
     assert_eq!(cluster.numbers("d"), [(1, 4)]);
     cluster.ok("restore odd");
     refused(run(&greatest("odd"), "e"), "`rebundle declare odd --intact`");
+}
+
+#[test]
+fn a_query_or_an_export_reads_an_old_file_only_on_a_proof_or_the_users_word() {
+    let cluster = upgraded_twice();
+    cluster.ok("import odd s3://rebundle/odd");
+    let commands = |name: &str| {
+        [
+            format!("query --csv 'select max(n) as n from {name}'"),
+            format!("export {name} out/{name}"),
+        ]
+    };
+    for (name, words) in [
+        ("rotten", "`rebundle declare rotten --intact`"),
+        ("odd", "`rebundle declare odd --intact`"),
+        ("amounts", "its ETag is a hash of"),
+    ] {
+        for command in commands(name) {
+            let refused = cluster.run(&command);
+            assert_ne!(refused.code, 0, "{command}");
+            refused.says(words);
+        }
+    }
+    cluster.ok("declare odd --intact");
+    for (name, greatest) in [("usual", "n\n2\n"), ("odd", "n\n4\n")] {
+        let [query, export] = commands(name);
+        assert_eq!(cluster.ok(&query).stdout, greatest);
+        cluster.ok(&export);
+    }
 }

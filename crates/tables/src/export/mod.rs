@@ -83,7 +83,14 @@ async fn copy_version(
 ) -> anyhow::Result<Exported> {
     let staging = Staging::claim(dir)?;
     let access = &client.connection().store;
-    let inputs = inputs(access, version.content.source_files(&access.bucket))?;
+    let mut files = version.content.source_files(&access.bucket);
+    let name = &version.pin.name;
+    if files.iter().any(|it| it.origin.is_unverified) && !client.table(name).await?.declared.intact
+    {
+        let unverified = files.iter_mut().filter(|it| it.origin.is_unverified);
+        unverified.for_each(|it| it.origin.needs_proof = Some(name.clone().into()));
+    }
+    let inputs = inputs(access, files)?;
     let exported = Exported {
         version: version.pin.version,
         files: inputs.len(),

@@ -46,10 +46,12 @@ impl Swap<'_> {
             return Loss::Evident(format!("the table is cut short of block {block}"));
         }
         let whole = |it: &Version| self.true_rows(it).to_vec();
-        if self.has_the_same_sole_input() || self.lost_row(&whole).is_none() {
+        if self.lost_row(&whole).is_none() {
             return Loss::None;
         }
-        if let Some(Row { block, value, .. }) = self.lost_row(&|it| self.due_rows(it)) {
+        if let Some(Row { block, value, .. }) = self.lost_row(&|it| self.due_rows(it))
+            && !self.is_an_edit_on_the_same_rows_of_one_import()
+        {
             return Loss::Evident(format!("a short export has cost row {value} in block {block}"));
         }
         let if_first_exports_are_whole = |it: &Version| match self.had_read(it) {
@@ -62,10 +64,11 @@ impl Swap<'_> {
         })
     }
 
-    /// Then only the edit can have taken a row, whatever the exports behind that input lack.
-    fn has_the_same_sole_input(&self) -> bool {
+    /// That is free, and its input has no fewer rows than before, though it may rest on two versions of the import.
+    fn is_an_edit_on_the_same_rows_of_one_import(&self) -> bool {
         let inputs = [self.old, self.new].map(|it| it.making.as_ref().map(|it| &it.inputs[..]));
         matches!(inputs, [Some([old]), Some([new])] if Rc::ptr_eq(&old.1, &new.1))
+            && self.new.imports().len() == 1
     }
 
     /// One that the new rows lack because their sources were read to their lowest end.

@@ -8,6 +8,7 @@ mod content;
 mod declarations;
 mod imports;
 mod losses;
+mod moves;
 mod names;
 mod plain;
 mod repairs;

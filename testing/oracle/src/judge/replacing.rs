@@ -135,26 +135,14 @@ impl Swap<'_> {
         if now == *source && undos().any(|(_, it)| it.committed.contains(&self.bundle)) {
             return (recorded, None);
         }
+        let first_run = self.old.recipe().map(|it| it.run).fold(run, Ord::min);
+        let comers = &self.new.imports() - &self.old.imports();
         let is_in_doubt = undos().next().is_some()
             || judge.runs_of(*source).any(|(id, it)| id > run && it.plan().is_none())
             || judge.tables[*source].names.len() > 1
             || judge.tables[now].names.len() > 2
-            || !self.new.imports().is_subset(&self.old.imports())
-                && self.edits_since(run, [*source, now], [read, held]) > 1;
+            || judge.has_moved_after_an_edit([self.table, *source], first_run, &comers);
         (recorded.filter(|_| is_in_doubt), Some(held.imports()))
-    }
-
-    /// How many later runs have changed the function of these `tables`, or of those behind their `rows`.
-    fn edits_since(&self, run: RunNo, tables: [usize; 2], rows: [&Content; 2]) -> usize {
-        let behind = rows.into_iter().flat_map(|it| &it.ancestors).map(|it| it.0);
-        let edits = |table| {
-            let runs = self.judge.runs_of(table).filter_map(|(id, it)| Some((id, it.plan()?)));
-            let all = runs.map(|(id, it)| (id, &it.function)).dedup_by(|a, b| a.1 == b.1);
-            // A new table's first run may be an edit of the one that it is published over.
-            let is_new = self.judge.tables[table].names.len() == 1;
-            all.skip(is_new.into()).filter(|it| it.0 > run).count()
-        };
-        behind.chain(tables).unique().map(edits).sum()
     }
 
     fn replaces(&self, new: usize, old: usize) -> bool {
@@ -254,10 +242,10 @@ impl Swap<'_> {
         reads.into_iter().any(|it| !has_all(self.rows(it), &self.still_had(it)))
     }
 
-    /// The rows of this version's import that the bundle had read, and that the import has not given up.
+    /// The rows that the bundle had read of this version's import, or of one that it replaces, and that it has now.
     pub fn still_had(&self, version: &Version) -> Vec<Row> {
         let present = self.rows(self.present(version));
-        let read = self.old.reads.iter().filter(|it| it.table == version.table);
+        let read = self.old.reads.iter().filter(|it| self.replaces(version.table, it.table));
         let rows = read.flat_map(|it| self.rows(it));
         rows.filter(|it| present.binary_search(it).is_ok()).copied().sorted().dedup().collect()
     }

@@ -23,6 +23,8 @@ pub struct Run {
     pub committed: BTreeSet<usize>,
     /// What a function has committed.
     pub written: Bundles,
+    /// The bundles after its own that it has taken from the table.
+    pub removed: BTreeSet<usize>,
     /// It is done, or has failed for good with nothing written.
     pub is_settled: bool,
 }
@@ -209,6 +211,7 @@ impl Judge<'_> {
                 bundles: outcome.bundles.clone(),
                 committed,
                 written: Bundles::default(),
+                removed: BTreeSet::new(),
                 is_settled: false,
             },
         );
@@ -315,6 +318,9 @@ impl Judge<'_> {
             self.tables[table].bundles[bundle] = new;
             self.tables[table].is_damaged[bundle] = false;
         }
+        if outcome.end == End::Done && !plan.sources.contains(&table) {
+            self.note_removals(id, table);
+        }
         let run = self.runs.get_mut(&id).expect("it was accepted");
         run.committed.extend(&outcome.committed);
         run.is_settled =
@@ -322,5 +328,38 @@ impl Judge<'_> {
         let is_half_done = !run.is_settled && !run.committed.is_empty();
         self.scenes.count_if(is_half_done, Scene::StoppedHalfway);
         Ok(())
+    }
+
+    /// A run that is done may remove its table's later bundles, if all their rows were made from retracted blocks.
+    fn note_removals(&mut self, id: RunNo, table: usize) {
+        let Some(seen) = self.seen.get(self.tables[table].names.last().expect("it has had a name"))
+        else {
+            return;
+        };
+        let end = self.runs[&id].bundles.last().map_or(BUNDLES, |it| it + 1);
+        for (bundle, rows) in seen.iter().enumerate().skip(end) {
+            let is_gone = rows.as_ref().is_some_and(|it| it.is_empty());
+            let held = self.tables[table].bundles[bundle].as_ref();
+            if is_gone && held.is_some_and(|it| !it.rows.is_empty() && self.is_retracted(it)) {
+                self.tables[table].bundles[bundle] = None;
+                let run = self.runs.get_mut(&id).expect("it was accepted");
+                run.removed.insert(bundle);
+            }
+        }
+    }
+
+    /// Whether a retraction has taken the input of each arm of these rows.
+    fn is_retracted(&self, content: &Content) -> bool {
+        let Some(Making { function, inputs, .. }) = &content.making else {
+            let read = &content.reads[0];
+            let since = &self.tables[read.table].retractions[read.retractions..];
+            return since.iter().any(|from| content.rows.iter().all(|it| it.block >= *from));
+        };
+        let mut each = inputs.iter().map(|it| self.is_retracted(&it.1));
+        if matches!(function.shape, Shape::Union | Shape::Patch) {
+            each.all(|it| it)
+        } else {
+            each.any(|it| it)
+        }
     }
 }

@@ -70,6 +70,7 @@ impl Judge<'_> {
                 bundles: outcome.bundles.clone(),
                 committed,
                 written: Default::default(),
+                removed: Default::default(),
                 is_settled,
             },
         );
@@ -99,8 +100,9 @@ impl Judge<'_> {
 
     /// The newest run that stands and has written this bundle, and what it wrote.
     pub(super) fn due(&self, table: usize, bundle: usize) -> Option<(RunNo, Rc<Content>)> {
-        let writers = self.runs_of(table).rev().filter(|(_, run)| run.committed.contains(&bundle));
-        (writers.filter(|(id, _)| self.stands(*id)))
-            .find_map(|(id, run)| Some((id, run.written[bundle].clone()?)))
+        let mut standing = self.runs_of(table).rev().filter(|(id, _)| self.stands(*id));
+        let (id, run) = standing
+            .find(|(_, it)| it.written[bundle].is_some() || it.removed.contains(&bundle))?;
+        Some((id, run.written[bundle].clone()?))
     }
 }

@@ -24,6 +24,8 @@ pub struct Version {
     pub tip: u32,
     /// How many its source had had by then.
     pub retractions: usize,
+    /// The files that those took rows from, as they were imported.
+    retracted: Vec<File>,
     blocks: Vec<Block>,
 }
 
@@ -64,7 +66,18 @@ impl Version {
         let kept = previous.filter(|_| !matches!(import.mode, Mode::Plain | Mode::Replace));
         let until = import.retracts_from().unwrap_or(BLOCKS);
         let mut files = kept.map(|it| it.files.clone()).unwrap_or_default();
+        let mut retracted = previous.map(|it| it.retracted.clone()).unwrap_or_default();
+        retracted.extend(
+            files.iter().filter(|it| it.rows.last().is_some_and(|it| it.block >= until)).cloned(),
+        );
         files.iter_mut().for_each(|it| it.rows.retain(|row| row.block < until));
+        // An append passes over a retracted file, once the source covers all its blocks again.
+        new.retain(|File { rows, load, .. }| {
+            let is_covered = |it: &Self| rows.last().is_some_and(|row| row.block < it.tip);
+            import.mode != Mode::Append
+                || !kept.is_some_and(is_covered)
+                || !retracted.iter().any(|it| (&it.rows, it.load) == (rows, *load))
+        });
         let is_held = |row: &Row| {
             row.block < until && kept.is_some_and(|it| it.rows.binary_search(row).is_ok())
         };
@@ -119,6 +132,7 @@ impl Version {
             rows,
             tip,
             retractions,
+            retracted,
             blocks,
         };
         version.mark_silences();

@@ -8,18 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use rebundle_model::census::Census;
 use rebundle_model::{BlockSet, BundleId, TableId};
 
+use super::reasons::Reasons;
 use super::rule::Replacement;
 use crate::state::censuses::{CensusId, Trust};
 use crate::state::keys::{self, Key};
 use crate::state::store::Typed;
-use crate::state::survey::Lag;
 use crate::{Records, Result};
-
-/// Why an import is not complete.
-pub enum Flaw<'a> {
-    Unvouched,
-    Outdated(&'a Lag),
-}
 
 /// Names the census of one bundle of an import.
 pub type Wanted = (TableId, CensusId, BundleId);
@@ -51,20 +45,25 @@ impl Replacement {
         wanted
     }
 
-    pub fn flaws(&self, bundle: BundleId, censuses: &Censuses) -> Vec<(TableId, Flaw<'_>)> {
+    /// Why any import behind the new rows is not complete.
+    pub fn flaws(&self, bundle: BundleId, censuses: &Censuses) -> Reasons {
         let (behind, holes) = (&self.new.behind, &self.new.holes);
-        // What no source covers is a gap or an end, and not in doubt.
-        let lacking = BlockSet::from(bundle.blocks()).difference(&holes.unsure);
+        // What some source lacks is a gap or an end, and not in doubt, whatever the others have there.
+        let lacking =
+            BlockSet::from(bundle.blocks()).difference(&holes.unsure.difference(&holes.missing));
         let is_complete = |it: &Wanted| {
             censuses.0[it].as_ref().is_some_and(|it| it.is_complete(bundle, &lacking))
         };
         let own = self.unstamped(bundle).into_iter().filter(|it| !is_complete(it)).map(|it| it.0);
-        let whole = behind.spanned.iter().map(|it| it.0);
+        let whole = behind.spanned.ids().into_iter();
         let whole =
             whole.filter(|it| !self.is_declared(*it) && !behind.survey.vouched.contains(it));
+        let (unvouched, mut found) =
+            (own.chain(whole).map(|it| &self.imports[&it]), Reasons::default());
+        found.unvouched.extend(unvouched.map(|it| (it.standing, it.name.clone())));
         let lags = behind.survey.lags.iter().filter(|it| it.outdated.contains(bundle));
-        let outdated = lags.map(|it| (it.import, Flaw::Outdated(it)));
-        own.chain(whole).map(|it| (it, Flaw::Unvouched)).chain(outdated).collect()
+        found.outdated.extend(lags.map(|it| self.remedy(it)));
+        found
     }
 
     /// Of the imports that are read by the bundle, those that neither a declaration nor a stamp shows complete.

@@ -27,10 +27,11 @@ use rebundle_model::{BundleId, BundleSet, TableId};
 use self::complete::Censuses;
 use self::import::KnownImports;
 pub use self::output::Comparison;
+use self::output::Demand;
 use self::reasons::Reasons;
 use self::rule::{NewRows, Replacement, Verdict};
 pub(crate) use self::swaps::{Objection, Swaps};
-use crate::lineage::making::{Made, Making};
+use crate::lineage::making::Made;
 use crate::lineage::pinned::Pinned;
 use crate::lineage::run_input::RunInput;
 use crate::lineage::sets::pages;
@@ -71,8 +72,7 @@ pub fn of_submit(
         }
     };
     let behind = Provenance { chains: question.chains.clone(), ..input.provenance(target.id())? };
-    let making = Making::planned(functions, input, target.id());
-    let new = NewRows::of(making, behind, input.holes()?, bundles).surveyed(target, is_refresh)?;
+    let new = NewRows::of(target, input, functions, behind)?.surveyed(target, is_refresh)?;
     let (mut found, mut watched) = (Findings::default(), Vec::new());
     let (mut edits, mut others) = (Reasons::default(), Reasons::default());
     examine(target, &new, |it| {
@@ -107,23 +107,15 @@ pub fn of_publish(
     for (maker, own) in summaries::by_maker(&extents) {
         for made in Made::by(records, maker)? {
             let bundles = &made.bundles.intersection(&own);
-            let input = RunInput {
-                records,
-                sources: vec![published.clone()],
-                whole: vec![],
-                bundles,
-                ends,
-            };
+            let (sources, whole) = (vec![published.clone()], Vec::new());
+            let input = RunInput { records, sources, whole, bundles, ends };
             let behind = Provenance { chains: chains.clone(), ..input.provenance(old.id)? };
             lookups::refuse_smaller_namesakes(&target, bundles, &behind)?;
-            let making = Making {
-                is_update: made.making.is_update,
-                ..Making::planned(made.making.functions, &input, old.id)
-            };
-            let rows = NewRows::of(making, behind, Holes::of_run(records, maker)?, bundles);
+            let mut rows = NewRows::of(&target, &input, made.making.functions, behind)?;
+            rows.making.is_update = made.making.is_update;
             examine(&target, &rows.surveyed(&target, false)?, |it| {
                 reasons.absorb(it.reasons);
-                reasons.note_reorg(records, old, it.recorded, it.held.made_by().bundle)?;
+                reasons.note_reorg(&target, it.recorded, it.held.made_by().bundle)?;
                 unproven.push(it.held);
                 Ok(())
             })?;
@@ -134,39 +126,33 @@ pub fn of_publish(
         let made = contents(records, new.id, some.iter().map(|it| it.made_by().bundle))?;
         for held in some {
             let rows = (&made[&held.made_by().bundle], output::columns_of(new), &*new.block_column);
-            let keep = Some(why.clone());
-            found.comparisons.extend(Comparison::new(records, old, held, rows, keep, None)?);
+            let demand = Demand::Unproven(why.clone());
+            found.comparisons.extend(Comparison::new(records, old, held, rows, demand)?);
         }
     }
     Ok(found)
 }
 
-/// Adds to what is `behind` a run that is being opened all that its commits will be judged by.
+/// Adds to what is `behind` a run that is being opened all that its commits will be judged by. Gives its holes.
 pub(crate) fn open(
     target: &Pinned,
-    (request, input): (&Open, &RunInput),
-    holes: Holes,
+    request: &Open,
+    input: &RunInput,
     behind: &mut Provenance,
-) -> Result<()> {
+) -> Result<Holes> {
     if request.guarded {
         lookups::refuse_smaller_namesakes(target, input.bundles, behind)?;
     }
     let mut functions = vec![request.digest.clone()];
     if let Some(remaking) = request.remaking() {
-        let steps = target
-            .records
-            .find_many(remaking.steps.iter().map(|it| keys::writer(target.id(), it.run)))?;
-        functions =
-            steps.iter().flatten().filter_map(|it| Some(it.recipe()?.digest.clone())).collect();
+        let steps = remaking.steps.iter().map(|it| keys::writer(target.id(), it.run));
+        let steps = target.records.find_many(steps)?.into_iter().flatten();
+        functions = steps.filter_map(|it| Some(it.recipe()?.digest.clone())).collect();
     }
-    let new = NewRows::of(
-        Making::planned(functions, input, target.id()),
-        behind.clone(),
-        holes,
-        input.bundles,
-    );
-    behind.survey.clone_from(&new.surveyed(target, request.remaking().is_some())?.behind.survey);
-    Ok(())
+    let new = NewRows::of(target, input, functions, behind.clone())?;
+    let new = new.surveyed(target, request.remaking().is_some())?;
+    behind.survey.clone_from(&new.behind.survey);
+    Ok(new.holes.clone())
 }
 
 /// A bundle that must keep the rows which it has `held`.
@@ -187,8 +173,7 @@ fn examine(
     extents.retain(|it| it.rows > 0);
     for (maker, own) in summaries::by_maker(&extents) {
         let recorded = &Rc::new(Provenance::of_run(records, maker)?);
-        for (its, rule) in Replacement::all((records, &known), target.id(), new, (maker, recorded))?
-        {
+        for (its, rule) in Replacement::all((records, &known), new, (maker, recorded))? {
             for page in pages(&its.intersection(&own), BUNDLES_PER_READ) {
                 let censuses =
                     Censuses::load(records, page.iter().flat_map(|it| rule.needs(it)).collect())?;

@@ -4,7 +4,7 @@
 use itertools::Itertools;
 use rebundle_model::inspection::{Difference, KeptRows, Side, Sides, Unproven};
 use rebundle_model::schema::Column;
-use rebundle_model::{BlockSet, Problem, TableName};
+use rebundle_model::{Problem, TableName};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::overhang::Overhang;
@@ -17,10 +17,17 @@ use crate::{Records, Result};
 pub struct Comparison {
     target: TableName,
     pub sides: Box<Sides>,
-    why: Option<Box<Unproven>>,
+    demand: Box<Demand>,
     /// A column of the held rows that the new ones lack.
     dropped: Option<String>,
-    overhang: Option<Box<Overhang>>,
+}
+
+/// Why the held rows must stay.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Demand {
+    /// Every one of them, since the new ones do not replace them freely.
+    Unproven(Unproven),
+    Overhang(Overhang),
 }
 
 /// A bundle's rows, with their columns and the name of their block column.
@@ -34,27 +41,26 @@ pub(super) fn columns_of(table: &Table) -> &[Column] {
 }
 
 impl Comparison {
-    /// None if the records show that nothing is lost. With a reason to `keep` them, no held row may go.
+    /// None if the records show that nothing is lost.
     pub(super) fn new(
         records: &dyn Records,
         target: &Table,
         held: &Content,
         (new, new_columns, new_block_column): Rows,
-        keep: Option<Unproven>,
-        overhang: Option<Overhang>,
+        demand: Demand,
     ) -> Result<Option<Self>> {
         let is_same = held.digest().zip(new.digest()).is_some_and(|(a, b)| a.has_same_rows(b));
-        let excused = overhang.as_ref().map(|it| it.excused.clone());
-        let except = keep.as_ref().map(|_| BlockSet::default()).or(excused);
-        let Some(except) = except.filter(|_| !is_same && !held.files.is_empty()) else {
+        if is_same || held.files.is_empty() {
             return Ok(None);
-        };
+        }
+        let overhang = if let Demand::Overhang(it) = &demand { Some(it) } else { None };
+        let except = overhang.map(|it| it.excused.clone()).unwrap_or_default();
         let named = |all: &[Column], name: &str| all.iter().find(|it| it.name == name).cloned();
         let maker = |it: &Content| load::run(records, &it.made_by().run);
         let (then, now) = (maker(held)?, maker(new)?);
         // No input shows in the time of a run.
         let is_stamp = |name| then.stamps.contains(name) || now.stamps.contains(name);
-        let counts = |old| keep.is_some() || overhang.iter().any(|it| it.tells_rows_apart(old));
+        let counts = |old| overhang.is_none_or(|it| it.tells_rows_apart(old));
         let (mut kept, mut dropped) =
             (KeptRows { held: Vec::new(), new: Vec::new(), except }, None);
         for old in then.opened.columns.iter().filter(|it| !is_stamp(&it.name) && counts(it)) {
@@ -75,14 +81,15 @@ impl Comparison {
         let keys = [&held, &new].map(|it| it.files.iter().map(|it| &it.key).collect_vec());
         let key = format!("{:x}", xxh3_128(format!("{keys:?}{kept:?}").as_bytes()));
         let sides = Sides { key, held, new, kept }.into();
-        let target = target.name.clone();
-        let (why, overhang) = (keep.map(Box::new), overhang.map(Box::new));
-        Ok(Some(Self { target, sides, why, dropped, overhang }))
+        Ok(Some(Self { target: target.name.clone(), sides, demand: demand.into(), dropped }))
     }
 
     /// Why the table `new` may not be published over these rows, if that is so by what was `found`.
     pub fn publish_refusal(&self, new: &TableName, found: &Difference) -> Option<Problem> {
-        let (Unproven { cause, way_on }, old) = (self.why.as_deref()?, &self.target);
+        let (Demand::Unproven(Unproven { cause, way_on }), old) = (&*self.demand, &self.target)
+        else {
+            return None;
+        };
         let message = match found {
             Difference::Found { lost } => {
                 format!("`{new}` lacks {} that `{old}` has, and {cause}", self.loss(*lost)?)
@@ -119,27 +126,29 @@ impl Comparison {
     /// Why the bundle stays as it is, if the held file with this `key` cannot be read.
     pub(crate) fn unreadable(&self, key: &str) -> String {
         let target = &self.target;
-        if let Some(Unproven { cause, way_on }) = self.why.as_deref() {
-            return format!(
-                "`{target}` must keep every row, since {cause}, but {key} cannot be read; repair it as \
-                 `rebundle verify {target}` says. Or, {way_on}, and repeat this run"
-            );
-        }
-        let command = &self.overhang.as_ref().expect("it has one of the two").command;
+        let (why, or) = match &*self.demand {
+            Demand::Unproven(Unproven { cause, way_on }) => (
+                format!("must keep every row, since {cause}"),
+                format!(", {way_on}, and repeat this run"),
+            ),
+            Demand::Overhang(Overhang { command, .. }) => (
+                "may lose no rows while a source lags".into(),
+                format!(" let it lose some: `{command}`"),
+            ),
+        };
         format!(
-            "`{target}` may lose no rows while a source lags, but {key} cannot be read; repair it as \
-             `rebundle verify {target}` says. Or let it lose some: `{command}`"
+            "`{target}` {why}, but {key} cannot be read; repair it as `rebundle verify {target}` says. Or{or}"
         )
     }
 
     /// Why the bundle stays as it is, if it does.
     pub(crate) fn reason(&self, lost: Option<u64>) -> Option<String> {
         let (target, loss) = (&self.target, self.loss(lost)?);
-        if let Some(Unproven { cause, way_on }) = self.why.as_deref() {
-            return Some(format!(
-                "`{target}` would lose {loss}, and {cause}; {way_on}, and repeat this run"
-            ));
-        }
-        self.overhang.as_ref().map(|it| it.reason(target, &loss))
+        Some(match &*self.demand {
+            Demand::Unproven(Unproven { cause, way_on }) => {
+                format!("`{target}` would lose {loss}, and {cause}; {way_on}, and repeat this run")
+            }
+            Demand::Overhang(it) => it.reason(target, &loss),
+        })
     }
 }

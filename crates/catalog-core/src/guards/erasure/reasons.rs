@@ -8,16 +8,16 @@ use rebundle_model::{BundleId, BundleSet, Problem, TableName, list_ranges};
 
 use super::fewer::Fewer;
 use super::import::{Import, Standing};
+use crate::Result;
+use crate::lineage::pinned::Pinned;
 use crate::lineage::retracted;
 use crate::state::provenance::Provenance;
-use crate::state::records::Table;
-use crate::{Records, Result};
 
 /// Those of any number of bundles.
 #[derive(Default)]
 pub struct Reasons {
-    unvouched: BTreeSet<(Standing, TableName)>,
-    outdated: BTreeSet<Remedy>,
+    pub unvouched: BTreeSet<(Standing, TableName)>,
+    pub outdated: BTreeSet<Remedy>,
     /// Each with the import that goes.
     second_exports: BTreeSet<[TableName; 2]>,
     pub changes_chains: bool,
@@ -52,14 +52,6 @@ impl Reasons {
             && !self.changes_chains
     }
 
-    pub fn add_unvouched(&mut self, import: &Import) {
-        self.unvouched.insert((import.standing, import.name.clone()));
-    }
-
-    pub fn add_outdated(&mut self, remedy: Remedy) {
-        self.outdated.insert(remedy);
-    }
-
     pub fn add_second_export(&mut self, new: &Import, old: &Import) {
         match new.standing {
             Standing::Named => _ = self.second_exports.insert([new, old].map(|it| it.name.clone())),
@@ -71,14 +63,8 @@ impl Reasons {
 
     /// Rows that were made from retracted blocks must be kept like any, since nothing else shows that the new input
     /// is whole there. So the hint offers to take the reorg first.
-    pub fn note_reorg(
-        &mut self,
-        records: &dyn Records,
-        target: &Table,
-        recorded: &Provenance,
-        bundle: BundleId,
-    ) -> Result<()> {
-        if !retracted::behind(records, recorded, &BundleSet::from_iter([bundle]))?.is_empty() {
+    pub fn note_reorg(&mut self, target: &Pinned, old: &Provenance, at: BundleId) -> Result<()> {
+        if !retracted::behind(target.records, old, &BundleSet::from_iter([at]))?.is_empty() {
             self.forked = Some(target.name.clone());
         }
         Ok(())

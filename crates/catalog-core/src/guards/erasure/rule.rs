@@ -18,18 +18,20 @@ use itertools::{Itertools, iproduct};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleId, BundleSet, RunId, TableId};
 
-use super::complete::{Censuses, Flaw};
+use super::complete::Censuses;
 use super::fewer::Fewer;
 use super::import::{Import, KnownImports};
 use super::reasons::Reasons;
 use crate::lineage::making::{self, Made, Making, Source};
 use crate::lineage::pinned::Pinned;
+use crate::lineage::run_input::RunInput;
 use crate::lineage::survey;
 use crate::state::provenance::{Holes, Provenance};
 use crate::{Records, Result};
 
 /// The rows that a run would write, or that a publish would bring.
 pub struct NewRows {
+    pub target: TableId,
     pub making: Making,
     pub behind: Rc<Provenance>,
     pub holes: Holes,
@@ -67,8 +69,16 @@ pub enum Verdict {
 }
 
 impl NewRows {
-    pub fn of(making: Making, behind: Provenance, holes: Holes, bundles: &BundleSet) -> Self {
-        Self { making, behind: behind.into(), holes, bundles: bundles.clone() }
+    /// Of these `functions` on that `input`, for a `target`.
+    pub fn of(
+        target: &Pinned,
+        input: &RunInput,
+        functions: Vec<String>,
+        behind: Provenance,
+    ) -> Result<Self> {
+        let (target, bundles) = (target.id(), input.bundles.clone());
+        let (making, behind) = (Making::planned(functions, input, target), behind.into());
+        Ok(Self { target, making, behind, holes: input.holes()?, bundles })
     }
 
     /// With their survey. That may read a census of each bundle, and so is spared where no rows of the `target` could
@@ -117,16 +127,15 @@ impl Replacement {
     /// For each way in which a `maker`'s bundles were made, unless those are free whatever their imports hold.
     pub fn all(
         (records, known): (&dyn Records, &KnownImports),
-        target: TableId,
         new: &Rc<NewRows>,
         (maker, recorded): (&RunId, &Rc<Provenance>),
-    ) -> Result<Vec<(BundleSet, Self)>> {
+    ) -> Result<Vec<(BundleSet, Rc<Self>)>> {
         let mut found = Vec::new();
         if NewRows::have_sole_import(&new.behind, recorded) {
             return Ok(found);
         }
         for old in Made::by(records, maker)? {
-            let sources = old.answering_sources(records, target, [recorded, &new.behind])?;
+            let sources = old.answering_sources(records, new.target, [recorded, &new.behind])?;
             if new.repeat(&old, &sources) && new.behind.survey.lags.is_empty() {
                 continue;
             }
@@ -135,12 +144,9 @@ impl Replacement {
                 Some(it) => Some(making::behind(records, it, &new.making, &new.bundles)?),
                 None => Some(Provenance::clone(recorded)),
             };
-            let all = [&*new.behind, &**recorded]
-                .into_iter()
-                .chain(&now)
-                .flat_map(Provenance::all_imports);
-            let mut imports = BTreeMap::new();
-            for (id, name, dataset, _) in all {
+            let (all, mut imports) =
+                ([&*new.behind, &**recorded].into_iter().chain(&now), BTreeMap::new());
+            for (id, name, dataset, _) in all.flat_map(Provenance::all_imports) {
                 imports.insert(id, known.get(records, id, name, dataset.is_some())?);
             }
             for id in new.behind.survey.replacers.values() {
@@ -157,7 +163,7 @@ impl Replacement {
                 fewer_of_whole: None,
             };
             it.fewer_of_whole = it.fewer_of_whole(records)?;
-            found.push((old.bundles, it));
+            found.push((old.bundles, it.into()));
         }
         Ok(found)
     }
@@ -181,13 +187,8 @@ impl Replacement {
         if self.is_free_on_old_imports(sides) {
             return Ok(Verdict::Free);
         }
-        let (is_on_old_imports, mut reasons) = (new == now || new == recorded, Reasons::default());
-        for (import, flaw) in self.flaws(bundle, censuses) {
-            match flaw {
-                Flaw::Unvouched => reasons.add_unvouched(&self.imports[&import]),
-                Flaw::Outdated(lag) => reasons.add_outdated(self.remedy(lag)),
-            }
-        }
+        let is_on_old_imports = new == now || new == recorded;
+        let mut reasons = self.flaws(bundle, censuses);
         let comers = new.iter().filter(|it| !now.contains(it) && !recorded.contains(it));
         for (comer, goer) in iproduct!(comers, self.goers(now, new)) {
             let [comer, goer] = [comer, &goer].map(|it| &self.imports[it]);

@@ -6,7 +6,7 @@ use rebundle_model::{BundleSet, JobId, RunId, list_ranges};
 
 use super::complete::{self, Censuses};
 use super::import::KnownImports;
-use super::output::Comparison;
+use super::output::{Comparison, Demand};
 use super::overhang::Overhang;
 use super::rule::{NewRows, Replacement, Verdict};
 use crate::lineage::cache::Cache;
@@ -80,7 +80,7 @@ impl Swaps {
             return Ok(None);
         }
         let (old, behind) = (self.behind(records, held.made_by())?, self.behind(records, job)?);
-        let mut keep = None;
+        let mut demand = None;
         if let Some(rule) = self.rule(records, (job, run), held)? {
             let censuses = Censuses::load(records, rule.needs(job.bundle))?;
             for import in censuses.uncounted() {
@@ -98,21 +98,23 @@ impl Swaps {
                 // An edit that has lost its declaration since the submit may still prove itself.
                 Verdict::Unproven { mut reasons, .. } if !sabotaged.by(Sabotage::NoOutputRule) => {
                     if run.remakes.is_none() {
-                        reasons.note_reorg(records, target, &old, job.bundle)?;
+                        reasons.note_reorg(&Pinned::now(records, target), &old, job.bundle)?;
                     }
-                    keep = Some(reasons.unproven());
+                    demand = Some(Demand::Unproven(reasons.unproven()));
                 }
                 Verdict::Free | Verdict::Fewer(_) | Verdict::Unproven { .. } => {}
             }
         }
-        let (makers, mut overhang) = ([held.made_by(), job].map(|it| it.run.clone()), None);
-        if !behind.spanned.is_empty() {
+        if demand.is_none() && !behind.spanned.is_empty() {
             let find =
                 || Overhang::of(&Pinned::now(records, target), run, (&job.run, &behind), &old);
-            overhang = Rc::unwrap_or_clone(self.overhangs.get(&makers, find)?);
+            let found =
+                self.overhangs.get(&[held.made_by(), job].map(|it| it.run.clone()), find)?;
+            demand = Rc::unwrap_or_clone(found).map(Demand::Overhang);
         }
+        let Some(demand) = demand else { return Ok(None) };
         let new = (new, &run.opened.columns[..], &*target.block_column);
-        Ok(Comparison::new(records, target, held, new, keep, overhang)?.map(Objection::Uncompared))
+        Ok(Comparison::new(records, target, held, new, demand)?.map(Objection::Uncompared))
     }
 
     /// Whether two jobs of one bundle had the same blocks of it as input.
@@ -137,16 +139,10 @@ impl Swaps {
             if NewRows::have_sole_import(&behind, &old) {
                 return Ok(Vec::new());
             }
-            let (making, holes) =
-                (Making::of_run(records, run)?, Holes::of_run(records, &job.run)?);
-            let new = Rc::new(NewRows { making, behind, holes, bundles: run.bundles.clone() });
-            let all = Replacement::all(
-                (records, &self.imports),
-                run.opened.table,
-                &new,
-                (&held.made_by().run, &old),
-            )?;
-            Ok(all.into_iter().map(|it| (it.0, it.1.into())).collect())
+            let (target, making) = (run.opened.table, Making::of_run(records, run)?);
+            let (holes, bundles) = (Holes::of_run(records, &job.run)?, run.bundles.clone());
+            let new = Rc::new(NewRows { target, making, behind, holes, bundles });
+            Replacement::all((records, &self.imports), &new, (&held.made_by().run, &old))
         })?;
         Ok(rules.iter().find(|it| it.0.contains(job.bundle)).map(|it| it.1.clone()))
     }

@@ -141,7 +141,13 @@ impl Worker {
         };
         let run = |bucket: &Bucket, previous: Option<&[DataFile]>| {
             steps[last].readings(bundle, previous).into_iter().find_map(|reading| {
-                let inputs = reading.into_iter().map(input).collect_vec();
+                let mut inputs = reading.into_iter().map(input).collect_vec();
+                let until = steps[last].until.filter(|it| *it > bundle.first_block());
+                for ((_, files), source) in inputs.iter_mut().zip(&steps[last].sources) {
+                    if let Some(end) = source.readable.until.or(until) {
+                        *files = Vec::from_iter(files.iter().filter_map(|it| it.until(end)));
+                    }
+                }
                 self.apply(bucket, &steps[last].function, (&inputs, whole), bundle)
             })
         };
