@@ -112,9 +112,14 @@ impl Derived<'_> {
             if !stale.is_empty() {
                 stale = stale.difference(&self.fresh(way, &stale, &present)?);
             }
-            let sides =
-                [(import, stamps.within(&changed.intersection(&stale))), (now.id, present.clone())];
-            let [amid, beyond] = gains(records, sides, missing)?;
+            let changed = changed.intersection(&stale);
+            let [amid, beyond] = match now.id == import {
+                true => {
+                    gains(records, import, [stamps.within(&changed), present.clone()], missing)?
+                }
+                // Only a later version of one import is known to have the old one's rows. Counts show nothing of another's.
+                false => [changed, BundleSet::default()],
+            };
             // Where it is fresh and has another import's rows, it has moved to that one.
             let moved = united(all.states().map(|it| it.1.bundles()));
             let absent = absent.difference(&moved.difference(&stale));
@@ -152,15 +157,16 @@ impl Derived<'_> {
 /// the first was sure of or spanned, and only beyond them.
 fn gains(
     records: &dyn Records,
-    sides: [(TableId, Stamps); 2],
+    import: TableId,
+    sides: [Stamps; 2],
     missing: &BlockSet,
 ) -> Result<[BundleSet; 2]> {
-    let (bundles, missing) = (sides[0].1.bundles(), missing.clone());
-    let subject = ("gains", xxh3_128(format!("{sides:?} {missing:?}").as_bytes()));
+    let (bundles, missing) = (sides[0].bundles(), missing.clone());
+    let subject = ("gains", import, xxh3_128(format!("{sides:?} {missing:?}").as_bytes()));
     long_read(records, 2 * bundles.len(), subject, move |records| {
         let (mut amid, mut beyond) = (Vec::new(), Vec::new());
         for page in pages(&bundles, BUNDLES_PER_READ) {
-            let [was, is] = sides.each_ref().map(|it| censuses(records, (it.0, &it.1), &page));
+            let [was, is] = sides.each_ref().map(|it| censuses(records, (import, it), &page));
             for (bundle, was, is) in izip!(page.iter(), was?, is?) {
                 let Some((was, is)) = was.zip(is) else {
                     // Files that were never counted may have had any rows.

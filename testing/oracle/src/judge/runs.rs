@@ -8,7 +8,7 @@ use itertools::Itertools;
 use super::content::{Content, Input, Making};
 use super::declarations::has_way_on;
 use super::losses::Loss;
-use super::{Broken, Bundles, Judge, Verdict, ensure, refuse, rows_of, shrinks};
+use super::{Broken, Bundles, Judge, Table, Verdict, ensure, refuse, rows_of, shrinks};
 use crate::Scene;
 use crate::drivers::{End, Outcome};
 use crate::script::chain::{BUNDLES, Row, blocks_of};
@@ -185,7 +185,9 @@ impl Judge<'_> {
                             .last()
                             .is_none_or(|it| it.block < blocks_of(0..bundle).end)
                 });
-            let is_left_out = is_left_out && !is_beyond_an_end && !is_emptied;
+            let is_removed =
+                outcome.bundles.last() < Some(&bundle) && self.is_removed(table, bundle);
+            let is_left_out = is_left_out && !is_beyond_an_end && !is_emptied && !is_removed;
             ensure!(!is_left_out, BundleLeftOut, "{id} is done without bundle {bundle}");
             let swap = made(&bundle).and_then(|(_, new)| self.swap(table, bundle, new));
             let objection = swap.filter(|it| it.must_pass().is_none()).map(|it| it.objection());
@@ -332,20 +334,22 @@ impl Judge<'_> {
 
     /// A run that is done may remove its table's later bundles, if all their rows were made from retracted blocks.
     fn note_removals(&mut self, id: RunNo, table: usize) {
-        let Some(seen) = self.seen.get(self.tables[table].names.last().expect("it has had a name"))
-        else {
-            return;
-        };
-        let end = self.runs[&id].bundles.last().map_or(BUNDLES, |it| it + 1);
-        for (bundle, rows) in seen.iter().enumerate().skip(end) {
-            let is_gone = rows.as_ref().is_some_and(|it| it.is_empty());
-            let held = self.tables[table].bundles[bundle].as_ref();
-            if is_gone && held.is_some_and(|it| !it.rows.is_empty() && self.is_retracted(it)) {
+        for bundle in self.runs[&id].bundles.last().map_or(BUNDLES, |it| it + 1)..BUNDLES {
+            if self.is_removed(table, bundle) {
                 self.tables[table].bundles[bundle] = None;
-                let run = self.runs.get_mut(&id).expect("it was accepted");
-                run.removed.insert(bundle);
+                self.runs.get_mut(&id).expect("it was accepted").removed.insert(bundle);
             }
         }
+    }
+
+    /// Whether this step has taken all of a bundle's rows, and those were made from retracted blocks.
+    fn is_removed(&self, table: usize, bundle: usize) -> bool {
+        let Table { names, bundles, .. } = &self.tables[table];
+        let seen = names.last().and_then(|it| self.seen.get(it)?[bundle].as_ref());
+        seen.is_some_and(|it| it.is_empty())
+            && bundles[bundle]
+                .as_ref()
+                .is_some_and(|it| !it.rows.is_empty() && self.is_retracted(it))
     }
 
     /// Whether a retraction has taken the input of each arm of these rows.

@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::Table;
 use crate::script::chain::{BLOCKS, BUNDLE_BLOCKS, Chain, Dataset, Row, blocks_of};
-use crate::script::export::{File, Flaw};
+use crate::script::export::{File, Flaw, Layout};
 use crate::script::{Import, Mode};
 
 /// A stretch without rows is nothing odd up to so many mean steps between blocks with rows.
@@ -71,10 +71,16 @@ impl Version {
             files.iter().filter(|it| it.rows.last().is_some_and(|it| it.block >= until)).cloned(),
         );
         files.iter_mut().for_each(|it| it.rows.retain(|row| row.block < until));
-        // An append passes over a retracted file, once the source covers all its blocks again.
+        // An append passes over a retracted file that was no shard, once the source covers its blocks again.
+        let may_pass_over = import.mode == Mode::Append
+            && match import.export.layout {
+                Layout::Partitions | Layout::RangedShards(_) => false,
+                Layout::Shards(_) | Layout::Dealt => import.export.files == 1,
+                Layout::Ranges | Layout::BundleParts | Layout::Days | Layout::Sorted(_) => true,
+            };
         new.retain(|File { rows, load, .. }| {
             let is_covered = |it: &Self| rows.last().is_some_and(|row| row.block < it.tip);
-            import.mode != Mode::Append
+            !may_pass_over
                 || !kept.is_some_and(is_covered)
                 || !retracted.iter().any(|it| (&it.rows, it.load) == (rows, *load))
         });

@@ -28,6 +28,7 @@ use self::complete::Censuses;
 use self::import::KnownImports;
 pub use self::output::Comparison;
 use self::output::Demand;
+use self::overhang::Overhang;
 use self::reasons::Reasons;
 use self::rule::{NewRows, Replacement, Verdict};
 pub(crate) use self::swaps::{Objection, Swaps};
@@ -40,7 +41,6 @@ use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{Content, Table};
 use crate::state::store::Typed;
 use crate::state::summaries::{self, every_bundle};
-use crate::state::thresholds::lowered;
 use crate::state::{keys, load};
 use crate::{Records, Result};
 
@@ -77,7 +77,7 @@ pub fn of_submit(
     let (mut edits, mut others) = (Reasons::default(), Reasons::default());
     examine(target, &new, |it| {
         if it.is_edit { &mut edits } else { &mut others }.absorb(it.reasons);
-        watched.push(it.held.made_by().bundle);
+        watched.push(it.bundle);
         Ok(())
     })?;
     if !edits.is_empty() {
@@ -115,19 +115,30 @@ pub fn of_publish(
             rows.making.is_update = made.making.is_update;
             examine(&target, &rows.surveyed(&target, false)?, |it| {
                 reasons.absorb(it.reasons);
-                reasons.note_reorg(&target, it.recorded, it.held.made_by().bundle)?;
-                unproven.push(it.held);
+                reasons.note_reorg(&target, it.recorded, it.bundle)?;
+                unproven.push(it.bundle);
                 Ok(())
             })?;
         }
     }
-    let why = reasons.unproven();
-    for some in unproven.chunks(lowered(BUNDLES_PER_READ)) {
-        let made = contents(records, new.id, some.iter().map(|it| it.made_by().bundle))?;
-        for held in some {
-            let rows = (&made[&held.made_by().bundle], output::columns_of(new), &*new.block_column);
-            let demand = Demand::Unproven(why.clone());
-            found.comparisons.extend(Comparison::new(records, old, held, rows, demand)?);
+    let unproven = BundleSet::from_iter(unproven);
+    let lagging = Overhang::of_publish(&published, &target)?.into_iter();
+    let lagging = lagging.map(|(its, it)| (its.difference(&unproven), Demand::Overhang(it)));
+    for (bundles, demand) in
+        lagging.chain([(unproven.clone(), Demand::Unproven(reasons.unproven()))])
+    {
+        for page in pages(&bundles, BUNDLES_PER_READ) {
+            let made = contents(records, new.id, page.iter())?;
+            for (bundle, held) in contents(records, old.id, page.iter())? {
+                let rows = (&made[&bundle], output::columns_of(new), &*new.block_column);
+                found.comparisons.extend(Comparison::new(
+                    records,
+                    old,
+                    &held,
+                    rows,
+                    demand.clone(),
+                )?);
+            }
         }
     }
     Ok(found)
@@ -155,9 +166,9 @@ pub(crate) fn open(
     Ok(new.holes.clone())
 }
 
-/// A bundle that must keep the rows which it has `held`.
+/// A bundle that must keep its rows.
 struct UnprovenBundle<'a> {
-    held: Content,
+    bundle: BundleId,
     recorded: &'a Provenance,
     reasons: Reasons,
     is_edit: bool,
@@ -186,8 +197,8 @@ fn examine(
                     match (verdict, contents.remove(&bundle).filter(|it| it.rows() > 0)) {
                         (Verdict::Free, _) | (_, None) => {}
                         (Verdict::Fewer(it), Some(_)) => return Err(it.refusal(&target.name)),
-                        (Verdict::Unproven { reasons, is_edit }, Some(held)) => {
-                            take(UnprovenBundle { held, recorded, reasons, is_edit })?;
+                        (Verdict::Unproven { reasons, is_edit }, Some(_)) => {
+                            take(UnprovenBundle { bundle, recorded, reasons, is_edit })?;
                         }
                     }
                 }

@@ -86,10 +86,7 @@ impl Comparison {
 
     /// Why the table `new` may not be published over these rows, if that is so by what was `found`.
     pub fn publish_refusal(&self, new: &TableName, found: &Difference) -> Option<Problem> {
-        let (Demand::Unproven(Unproven { cause, way_on }), old) = (&*self.demand, &self.target)
-        else {
-            return None;
-        };
+        let (Unproven { cause, way_on }, old) = (self.why(), &self.target);
         let message = match found {
             Difference::Found { lost } => {
                 format!("`{new}` lacks {} that `{old}` has, and {cause}", self.loss(*lost)?)
@@ -112,6 +109,13 @@ impl Comparison {
         Some(Problem::conflict(message).hint(format!(
             "{way_on}. If `{old}` is meant to lose rows, run `rebundle publish {new} --as {old} --allow-shrink`"
         )))
+    }
+
+    fn why(&self) -> Unproven {
+        match &*self.demand {
+            Demand::Unproven(it) => it.clone(),
+            Demand::Overhang(it) => it.why(&self.target),
+        }
     }
 
     /// What the held rows would lose, if a row of the block `lost` is among that.
@@ -144,11 +148,13 @@ impl Comparison {
     /// Why the bundle stays as it is, if it does.
     pub(crate) fn reason(&self, lost: Option<u64>) -> Option<String> {
         let (target, loss) = (&self.target, self.loss(lost)?);
-        Some(match &*self.demand {
-            Demand::Unproven(Unproven { cause, way_on }) => {
-                format!("`{target}` would lose {loss}, and {cause}; {way_on}, and repeat this run")
-            }
-            Demand::Overhang(it) => it.reason(target, &loss),
-        })
+        let or = match &*self.demand {
+            Demand::Unproven(_) => ", and repeat this run".into(),
+            Demand::Overhang(Overhang { command, .. }) => format!(
+                ". A fix that is meant to drop or change rows needs `--allow-shrink`: `{command}`"
+            ),
+        };
+        let Unproven { cause, way_on } = self.why();
+        Some(format!("`{target}` would lose {loss}, and {cause}; {way_on}{or}"))
     }
 }

@@ -5,24 +5,28 @@
 //! Counts would not show it, since the same run may add others.
 
 use std::collections::BTreeSet;
+use std::slice;
 
 use itertools::{Itertools, chain};
 use rebundle_model::flow::{Drift, Flow};
+use rebundle_model::inspection::Unproven;
 use rebundle_model::schema::{Column, ColumnType};
 use rebundle_model::{BlockSet, BundleSet, RunId, RunSeq, TableName, list_ranges};
 
 use super::rule::NewRows;
+use crate::lineage::applied::{self, Applied};
 use crate::lineage::ends::Reach;
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
 use crate::lineage::pinned::Pinned;
 use crate::lineage::run_input::RunInput;
 use crate::lineage::sets::{blocks_before, blocks_from, try_united};
-use crate::lineage::{applied, coverage, drift, recipes, retracted};
+use crate::lineage::{coverage, drift, recipes, retracted};
 use crate::state::censuses::Stamps;
+use crate::state::load;
 use crate::state::provenance::{Drifts, Holes, Provenance};
 use crate::state::records::{Run, Table};
-use crate::state::summaries::every_bundle;
+use crate::state::summaries::{self, every_bundle};
 use crate::{Records, Result};
 
 /// The `blocks` of an `import` that rows may have moved to, and that the table will not have.
@@ -34,12 +38,13 @@ pub struct Overhang {
     pub excused: BlockSet,
     /// The columns that later blocks cannot change.
     settled: BTreeSet<String>,
-    /// It does the same work, and may lose rows.
+    /// For a run, the one that does the same work, and may lose rows.
     pub command: String,
 }
 
 /// A run that is to replace rows.
 struct Writing<'a> {
+    records: &'a dyn Records,
     provenance: &'a Provenance,
     drifts: &'a Drifts,
     /// Of what it reads by the bundle.
@@ -72,24 +77,32 @@ impl Overhang {
         let sources = chain(&recipes[0].inputs, later).map(|it| (it.id, it.version)).collect_vec();
         let (sources, holes) = (Pinned::all(records, &sources)?, Holes::of_run(records, id)?);
         let mut new = Writing::of(target, (provenance, &drifts), &sources, (&run.bundles, &holes))?;
-        let asked = recipes[0].asked.as_ref().and_then(|it| it.blocks.ranges().first());
-        new.has = new.has.union(&blocks_before(asked.map_or(0, |it| it.start)));
+        let mut command = format!("rebundle redo {id} --allow-shrink");
         if let Some(terms) = &run.remakes {
             let others = of_other_passes(records, &target.table, &terms.remade.recipe)?;
             new.has = new.has.union(&(&others.difference(&run.bundles)).into());
+            command = format!("rebundle refresh {} --allow-shrink", target.name);
         }
-        let Some((import, blocks)) = new.overhang(old)? else { return Ok(None) };
-        // Even a retracted block's total may count blocks that still stand.
-        let excused = match recipes.into_iter().any(can_move_rows) {
-            true => BlockSet::default(),
-            false => retracted::behind(records, old, &run.bundles)?,
-        };
-        let command = match run.remakes {
-            Some(_) => format!("rebundle refresh {} --allow-shrink", target.name),
-            None => format!("rebundle redo {id} --allow-shrink"),
-        };
-        let settled = drifts.columns.into_keys().collect();
-        Ok(Some(Self { import, blocks, excused, settled, command }))
+        let found = new.by(&steps, (old, &run.bundles))?;
+        Ok(found.map(|it| Self { command, ..it }))
+    }
+
+    /// Those of the `old` table's bundles, if the `new` one were published over it. Each function behind that is
+    /// judged as if it had written the old one.
+    pub fn of_publish(new: &Pinned, old: &Pinned) -> Result<Vec<(BundleSet, Self)>> {
+        let (records, mut found) = (new.records, Vec::new());
+        for (maker, own) in summaries::by_maker(&new.held(&every_bundle())?) {
+            let provenance = Provenance::of_run(records, maker)?;
+            let drifts = provenance.drifts().filter(|it| it.rows > Drift::Fixed && !old.is_lookup);
+            let Some(drifts) = drifts else { continue };
+            let steps = applied::by(records, new.id(), load::run(records, maker)?.opened.seq)?;
+            let written = (&own, &Holes::of_run(records, maker)?);
+            let mut rows = Writing::of(new, (&provenance, &drifts), slice::from_ref(new), written)?;
+            for (old, its) in old.made(&own)? {
+                found.extend(rows.by(&steps, (&old, &its))?.map(|it| (its, it)));
+            }
+        }
+        Ok(found)
     }
 
     /// Whether a row with another value there is another row. Later blocks may change a price or an average
@@ -100,17 +113,18 @@ impl Overhang {
         !is_fraction || self.settled.contains(&column.name)
     }
 
-    /// Why the `target` may not have that `loss`.
-    pub fn reason(&self, target: &TableName, loss: &str) -> String {
-        let Self { import, command, .. } = self;
-        let beyond = list_ranges(self.blocks.ranges());
-        format!(
-            "`{target}` would lose {loss}, and rows may have moved to blocks {beyond}: \
-             `{import}` has those, but another source or the table's `--blocks` leaves them out; import \
-             them for every source and refresh, or total a table that ends where `{target}` does, or run \
-             the function without `--blocks`, or with a `WHERE` that leaves them out. A fix that is meant \
-             to drop or change rows needs `--allow-shrink`: `{command}`"
-        )
+    /// Why the `target` may lose no rows.
+    pub fn why(&self, target: &TableName) -> Unproven {
+        let (import, beyond) = (&self.import, list_ranges(self.blocks.ranges()));
+        let cause = format!(
+            "rows may have moved to blocks {beyond}: `{import}` has those, but another source or the \
+             table's `--blocks` leaves them out"
+        );
+        let way_on = format!(
+            "import them for every source and refresh, or total a table that ends where `{target}` \
+             does, or run the function without `--blocks`, or with a `WHERE` that leaves them out"
+        );
+        Unproven { cause, way_on }
     }
 }
 
@@ -124,7 +138,31 @@ impl<'a> Writing<'a> {
         let Pinned { records, table, version, .. } = target;
         let others = coverage::at(*records, table, *version, &every_bundle().difference(bundles))?;
         let has = others.blocks.union(&BlockSet::from(bundles).difference(&holes.missing));
-        Ok(Self { provenance, drifts, reach: Reach::of(*records, sources)?, has })
+        Ok(Self {
+            records: *records,
+            provenance,
+            drifts,
+            reach: Reach::of(*records, sources)?,
+            has,
+        })
+    }
+
+    /// If these `steps` make its rows, which replace `bundles` with the `old` provenance.
+    fn by(
+        &mut self,
+        steps: &[Applied],
+        (old, bundles): (&Provenance, &BundleSet),
+    ) -> Result<Option<Overhang>> {
+        let asked = steps[0].recipe.asked.as_ref().and_then(|it| it.blocks.ranges().first());
+        self.has = self.has.union(&blocks_before(asked.map_or(0, |it| it.start)));
+        let Some((import, blocks)) = self.overhang(old)? else { return Ok(None) };
+        // Even a retracted block's total may count blocks that still stand.
+        let excused = match steps.iter().any(|it| can_move_rows(&it.recipe)) {
+            true => BlockSet::default(),
+            false => retracted::behind(self.records, old, bundles)?,
+        };
+        let settled = self.drifts.columns.keys().cloned().collect();
+        Ok(Some(Overhang { import, blocks, excused, settled, command: String::new() }))
     }
 
     /// The first import with blocks that the target will not have, and that the `old` rows may move to.

@@ -212,8 +212,14 @@ impl Replacement {
     }
 
     pub fn sides(&self, bundle: BundleId) -> Sides {
-        let new =
-            BTreeSet::from_iter(self.new.behind.imports_at(bundle).map(|it| self.stand_in(it)));
+        // A source that is out of date has not taken the replacement, whose values may be other ones.
+        let lags = &self.new.behind.survey.lags;
+        let is_outdated =
+            |id| lags.iter().any(|it| it.import == id && it.outdated.contains(bundle));
+        let each = self.new.behind.imports_at(bundle);
+        let new = BTreeSet::from_iter(
+            each.map(|it| if is_outdated(it) { it } else { self.stand_in(it) }),
+        );
         // One that is declared to replace an old import is that import. The way back is a move like any other.
         let as_new = |old: TableId| {
             let replacer = new.iter().find(|it| self.imports[*it].replaces.contains(&old));

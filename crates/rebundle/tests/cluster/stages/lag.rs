@@ -71,6 +71,27 @@ fn a_join_by_any_latest_value_waits_for_a_lagging_source() {
 }
 
 #[test]
+fn a_publish_loses_no_rows_while_a_source_lags() {
+    let cluster = with_totals("", &[]);
+    let sql = "select x.block_number, x.n from late x join m on x.block_number = last";
+    run(&cluster, sql, "--into t").exits(0);
+    let before = cluster.numbers("t");
+    cluster.import_numbers("numbers", 0..4);
+    cluster.ok("refresh m");
+    run(&cluster, sql, "--into early").exits(0);
+    run(&cluster, "select * from early", "--into copy").exits(0);
+    for new in ["early", "copy"] {
+        let refused = cluster.run(&format!("publish {new} --as t"));
+        refused.exits(2).says("moved to blocks 3000:4000").says("--allow-shrink");
+        assert_eq!(cluster.numbers("t"), before);
+    }
+    cluster.import_numbers("slow", 0..4);
+    cluster.ok("refresh early");
+    cluster.ok("publish early --as t");
+    assert_eq!(cluster.numbers("t"), numbers(0..4, |n| n)[15..]);
+}
+
+#[test]
 fn a_latest_value_is_followed_through_other_tables() {
     let tables = [
         ("renamed", "select upper(last_hash) as wanted from m"),

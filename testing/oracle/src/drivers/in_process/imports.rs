@@ -6,7 +6,9 @@ use std::path::Path;
 
 use object_store::ObjectStoreExt;
 use rebundle_catalog_core::censuses::{self, CensusId};
-use rebundle_catalog_core::{Answer, Command, Edit, PagedImport, Retraction, block_hashes, read};
+use rebundle_catalog_core::{
+    Answer, Command, Edit, PagedImport, PresentFiles, Retraction, block_hashes, read,
+};
 use rebundle_model::api::drafts::DraftOptions;
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary};
 use rebundle_model::census::Recount;
@@ -16,7 +18,7 @@ use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, TableName};
 use rebundle_sources::File;
 use rebundle_sources::kept_rows::{self, Change, Readers, Reorg};
-use rebundle_sources::names::reaches;
+use rebundle_sources::names::{alone, reaches};
 use rebundle_sources::stores::Buckets;
 use rebundle_tables::{Destination, ImportOptions, Place, Progress};
 use tokio::runtime::Runtime;
@@ -162,9 +164,13 @@ impl Destination for Importer<'_> {
                 [&mut Import::to_retract(previous.as_mut(), table)?.listing, &mut import.listing];
             let records = &self.cluster.borrow().records;
             let source = (records as _, read::table(records, table)?.id);
-            retraction = Some(Retraction::apply(source, listings, from, |it| reaches(it, from))?.0);
+            let taken = alone(listings[0].files.iter().filter(|it| reaches(it, from)));
+            let alone = Some(taken.flat_map(SourceFile::marks).collect());
+            let (it, _) = Retraction::apply(source, listings, from, |it| reaches(it, from))?;
+            retraction = Some(Retraction { alone, ..it });
             (flags.append, flags.replace) = (true, false);
         }
+        let passed = import.listing.passed_over.clone();
         if let Some(previous) = previous.as_ref().filter(|_| flags.append) {
             import = rebundle_sources::with_previous(import, previous)?;
         }
@@ -190,6 +196,19 @@ impl Destination for Importer<'_> {
                 censuses::plan(&cluster.records, known.as_ref(), &coverage, recount, id)?;
             (new_table, known, new, stamps)
         };
+        if let Some(known) = known.as_ref().filter(|_| !passed.is_empty()) {
+            let marks = import.listing.files.iter().flat_map(SourceFile::marks).collect();
+            let (blocks, shared) = (import.listing.coverage().known, BlockSet::default());
+            let present = PresentFiles { marks, blocks, shared, stamps: stamps.clone() };
+            let lacking = Retraction::unreplaced(
+                (&self.cluster.borrow().records, known.id),
+                &passed,
+                &present,
+            )?;
+            if !lacking.is_empty() {
+                Err(Problem::conflict("nothing has taken the place of these retracted files"))?;
+            }
+        }
         if let Some((known, old)) =
             known.as_ref().zip(old.as_ref()).filter(|_| !may_lose_rows && !import.is_lookup())
         {
