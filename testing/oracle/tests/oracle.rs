@@ -181,13 +181,28 @@ fn a_repair_is_not_cut_short_by_a_later_version_of_its_source() {
 }
 
 #[test]
+fn an_import_that_has_given_up_a_bundle_still_has_a_second_export_there() {
+    assert_holds(130_019_287);
+}
+
+#[test]
 fn a_stale_table_does_not_pass_for_one_of_the_import_that_replaces_its_own() {
     assert_holds(130_012_419);
 }
 
 #[test]
 fn the_judge_knows_of_files_passed_over_bundles_removed_and_moves_after_an_edit() {
-    let seeds =
-        [110_002_091, 130_003_043, 130_008_892, 130_004_337, 130_007_548, 130_004_888, 130_012_719];
+    let seeds = [
+        110_002_091,
+        130_003_043,
+        130_008_892,
+        130_004_337,
+        130_007_548,
+        130_004_888,
+        130_012_719,
+        130_023_426,
+        130_024_887,
+        130_027_019,
+    ];
     seeds.into_iter().for_each(assert_holds);
 }

@@ -13,7 +13,7 @@ use itertools::{Itertools, iproduct};
 use rebundle_model::ends::{Ends, EndsAnswer, EndsQuestion};
 use rebundle_model::{BlockSet, Coverage, TableId, TableName};
 
-pub(crate) use self::reach::Reach;
+pub(crate) use self::reach::{Reach, shorter_arm};
 pub(crate) use self::spans::Target;
 pub(crate) use self::unions::Union;
 use crate::lineage::arms::{self, Shortening};

@@ -120,8 +120,9 @@ impl Derived<'_> {
                 // Only a later version of one import is known to have the old one's rows. Counts show nothing of another's.
                 false => [changed, BundleSet::default()],
             };
-            // Where it is fresh and has another import's rows, it has moved to that one.
-            let moved = united(all.states().map(|it| it.1.bundles()));
+            // Where it is fresh and has the rows of an import that it has nowhere beside this one, it has moved to that.
+            let others = all.ids().into_iter().map(|it| all.bundles_of(it));
+            let moved = united(others.filter(|it| !it.intersects(&has)));
             let absent = absent.difference(&moved.difference(&stale));
             let bundles = amid.union(&beyond).union(&absent);
             let outdated = match is_whole && !amid.is_empty() {

@@ -7,6 +7,7 @@
 //! - The user's word is true: a declaration, a range in a name, a manifest, or an option of `import`.
 //! - An export is whole when a bundle first reads it.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use itertools::Itertools;
@@ -66,9 +67,12 @@ impl Swap<'_> {
 
     /// That is free, and its input has no fewer rows than before, though it may rest on two versions of the import.
     fn is_an_edit_on_the_same_rows_of_one_import(&self) -> bool {
-        let inputs = [self.old, self.new].map(|it| it.making.as_ref().map(|it| &it.inputs[..]));
-        matches!(inputs, [Some([old]), Some([new])] if Rc::ptr_eq(&old.1, &new.1))
-            && self.new.imports().len() == 1
+        let [old, new] = [self.old, self.new].map(|it| {
+            BTreeSet::from_iter(
+                it.making.iter().flat_map(|it| &it.inputs).map(|it| Rc::as_ptr(&it.1)),
+            )
+        });
+        old == new && self.new.imports().len() == 1
     }
 
     /// One that the new rows lack because their sources were read to their lowest end.

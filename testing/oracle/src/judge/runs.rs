@@ -96,7 +96,12 @@ impl Judge<'_> {
             // A lookup keeps none of its first source's values.
             let mut valued =
                 inputs.iter().flatten().skip((plan.function.shape == Shape::Lookup).into());
-            let has_it = valued.any(|(_, it)| it.changes.contains(&plan.original));
+            // A function may have read the changed rows, and kept none of them.
+            let first = self.runs[&plan.original].plan().and_then(|it| it.inputs[bundle].as_ref());
+            let is_as_read = |(source, it): &Input| {
+                first.into_iter().flatten().any(|(own, then)| own == source && then.rows == it.rows)
+            };
+            let has_it = valued.any(|it| it.1.changes.contains(&plan.original) && !is_as_read(it));
             let is_twice = has_it && outcome.committed.contains(&bundle);
             ensure!(!is_twice, ChangeAppliedTwice, "bundle {bundle} had the change of {of}");
             self.scenes.count_if(has_it, Scene::SecondApplicationRefused);
@@ -277,7 +282,11 @@ impl Judge<'_> {
         let after = |rows: &[Row]| rows.last().map_or(0, |it| it.block + 1);
         let lowest = whole.reads.iter().map(|it| after(&it.rows)).min().unwrap_or(0);
         let shown = seen.and_then(|all| all[bundle].as_deref()).map(|it| after(it).max(lowest));
-        let ends = whole.reads.iter().flat_map(|it| [it.tip, after(&it.rows)]);
+        let named = whole
+            .reads
+            .iter()
+            .filter_map(|it| it.files.iter().filter_map(|it| Some(it.named.as_ref()?.end)).max());
+        let ends = whole.reads.iter().flat_map(|it| [it.tip, after(&it.rows)]).chain(named);
         let first = blocks_of(bundle..bundle + 1).start;
         let ends = ends.sorted().rev().chain(shown).map(|it| it.max(first)).dedup();
         let ends = ends.filter(|it| blocks_of(bundle..bundle + 1).contains(it) && !is_seen(whole));

@@ -22,7 +22,7 @@ use rebundle_model::census::{ForecastQuestion, Functions, Reads};
 use rebundle_model::chains::ChainChanges;
 use rebundle_model::ends::Ends;
 use rebundle_model::inspection::Unproven;
-use rebundle_model::{BundleId, BundleSet, TableId};
+use rebundle_model::{BundleId, BundleSet, Problem, TableId, list_ranges};
 
 use self::complete::Censuses;
 use self::import::KnownImports;
@@ -32,6 +32,7 @@ use self::overhang::Overhang;
 use self::reasons::Reasons;
 use self::rule::{NewRows, Replacement, Verdict};
 pub(crate) use self::swaps::{Objection, Swaps};
+use crate::lineage::ends::shorter_arm;
 use crate::lineage::making::Made;
 use crate::lineage::pinned::Pinned;
 use crate::lineage::run_input::RunInput;
@@ -101,6 +102,14 @@ pub fn of_publish(
 ) -> Result<Findings> {
     let ([published, target], ends) =
         ([new, old].map(|it| Pinned::now(records, it)), &Ends::default());
+    if let Some((import, blocks)) = shorter_arm(&published, &target)? {
+        let (new, old, blocks) = (&new.name, &old.name, list_ranges(blocks.ranges()));
+        return Err(Problem::conflict(format!("`{new}` lacks blocks {blocks} of `{import}`, which `{old}` has"))
+.hint(format!(
+            "import them for every source of that chain and refresh `{new}`, or pass `--allow-shrink` \
+             if `{old}` is meant to lose them"
+)));
+    }
     let extents = published.held(&every_bundle())?;
     let (mut found, mut unproven, mut reasons) =
         (Findings::default(), Vec::new(), Reasons::default());

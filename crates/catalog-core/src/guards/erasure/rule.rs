@@ -230,7 +230,10 @@ impl Replacement {
             Some(it) => it.imports_at(bundle).map(as_new).collect(),
             None => new.clone(),
         };
-        // Its sources may no longer reach this bundle.
+        // Some of its sources, or all, may no longer reach this bundle.
+        let behind = self.now.iter().flat_map(Provenance::all_imports).map(|it| it.0);
+        let sources = self.sources.iter().flatten().map(|it| it.id).filter(|_| self.now.is_some());
+        now.extend(behind.chain(sources).map(as_new).filter(|it| recorded.contains(it)));
         if now.is_empty() {
             now.clone_from(&recorded);
         }

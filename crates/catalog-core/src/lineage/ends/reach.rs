@@ -1,10 +1,13 @@
 //! How far a table's rows reach in one of its chains. Its own blocks are those of the longest, and so
 //! would hide a source that lags in the arm of another.
 
+use std::slice;
+
 use itertools::Itertools;
-use rebundle_model::BlockSet;
+use rebundle_model::{BlockSet, TableName};
 
 use super::unions::known_chains;
+use crate::lineage::arms;
 use crate::lineage::chains::{self, Chain};
 use crate::lineage::pinned::Pinned;
 use crate::state::provenance::State;
@@ -69,4 +72,37 @@ impl<'a> Reach<'a> {
         Ok((!same.is_empty())
             .then(|| same.into_iter().fold(blocks.clone(), |all, it| all.intersection(it))))
     }
+}
+
+/// The first import of which the `old` table has blocks that a `new` union of chains lacks, unless they were retracted.
+/// A run would have a gap there. Another import of its chain may have come in its place.
+pub(crate) fn shorter_arm(new: &Pinned, old: &Pinned) -> Result<Option<(TableName, BlockSet)>> {
+    let (records, all) = (new.records, &every_bundle());
+    if old.is_lookup || !Reach::of(records, slice::from_ref(new))?.has_several_chains {
+        return Ok(None);
+    }
+    let (was, is, known) = (old.provenance(all)?, new.provenance(all)?, old.coverage()?.known);
+    let chains = [chains::behind(records, &was.kept)?, chains::behind(records, &is.kept)?].concat();
+    for (import, name, _, stamps) in was.kept.iter() {
+        let (own, mut kin) = (chains::of(records, import, stamps)?, Vec::new());
+        for it in chains.iter().filter(|_| !own.is_empty()) {
+            kin.extend(
+                (!chains::all_differ(records, slice::from_ref(it), &own)?).then_some(it.import),
+            );
+        }
+        let come = kin.iter().map(|it| is.blocks_of(*it).difference(&was.blocks_of(*it)));
+        let read = come.fold(is.blocks_of(import), |all, it| all.union(&it));
+        let lacking = was.blocks_of(import).intersection(&known).difference(&read);
+        // To leave an import out is an edit, and the guard of chains answers for a whole chain.
+        if !read.is_empty() && !lacking.is_empty() {
+            let (retracted, _) =
+                arms::trace(records, old.id(), &lacking, Some((&is.kept, &[new.id()])))?;
+            kin.push(import);
+            let lacking = lacking.difference(&retracted.of(&kin)).difference(&was.voids.of(&kin));
+            if !lacking.is_empty() {
+                return Ok(Some((name.clone(), lacking)));
+            }
+        }
+    }
+    Ok(None)
 }

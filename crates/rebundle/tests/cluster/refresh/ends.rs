@@ -113,6 +113,33 @@ fn a_rerun_stops_at_the_lowest_end_unless_the_table_has_later_blocks() {
 }
 
 #[test]
+fn a_publish_shortens_no_arm_of_a_union_of_chains() {
+    let cluster = Cluster::start("");
+    let total =
+        |sql: &str| format!("select n % 2 as odd, count(*) as size from ({sql}) group by 1");
+    grow(&cluster, "base", 0..4000, BASE);
+    grow(&cluster, "eth", 0..1000, ETH);
+    run(&cluster, "early", "select * from eth", "").exits(0);
+    grow(&cluster, "eth", 1000..2500, ETH);
+    grow(&cluster, "eth_txs", 0..2200, ETH);
+    run(&cluster, "t", UNION, "").exits(0);
+    run(&cluster, "sizes", &total(UNION), "").exits(0);
+
+    let joined = UNION.replace("n from eth", "eth.n from eth join eth_txs using (block_number)");
+    run(&cluster, "joined", &joined, "").exits(0);
+    cluster.run("publish joined --as t").exits(2).says("lacks blocks 2200:2500 of `eth`");
+    run(&cluster, "fewer", &total(&UNION.replace("eth", "early")), "").exits(0);
+    cluster.run("publish fewer --as sizes").exits(2).says("has fewer rows of `eth`");
+
+    grow(&cluster, "eth_txs", 2200..2500, ETH);
+    cluster.ok("refresh joined fewer");
+    cluster.ok("publish joined --as t");
+    cluster.ok("publish fewer --as sizes");
+    assert_rows(&cluster, "t", &[(0..2500, ETH), (0..4000, BASE)]);
+    assert_eq!(cluster.ok("query --csv 'select sum(size) as n from sizes'").stdout, "n\n6500\n");
+}
+
+#[test]
 fn a_union_of_chains_follows_each_as_it_grows_or_reorgs_however_it_is_worded() {
     let cluster = Cluster::start("");
     let both = |chain: &str, change: &dyn Fn(&str)| {
