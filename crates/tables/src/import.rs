@@ -305,7 +305,7 @@ async fn attempt(
         if let Some(refused) = refused {
             let source =
                 Source { name: table, access, version, stamps: &cluster.stamps(table).await? };
-            again.drop_leading_blocks(source, &mut found, refused).await?;
+            again.drop_leading_blocks(source, &mut found, (refused, flags)).await?;
         }
         if refused.is_some() || !again.found.is_empty() {
             found.append(&mut again.found);

@@ -181,6 +181,11 @@ fn a_repair_is_not_cut_short_by_a_later_version_of_its_source() {
 }
 
 #[test]
+fn an_overlap_that_adds_nothing_is_refused_for_its_missing_part() {
+    assert_holds(130_015_165);
+}
+
+#[test]
 fn an_import_that_has_given_up_a_bundle_still_has_a_second_export_there() {
     assert_holds(130_019_287);
 }

@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use itertools::{Either, Itertools};
 use rebundle_columnar::Input;
-use rebundle_model::api::tables::Import;
+use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::table::{FileMark, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Problem, ProblemKind};
 use rebundle_sources::columns::chain_in;
 use rebundle_sources::draft::{Found, inspect};
 use rebundle_sources::names::{self, reaches};
-use rebundle_sources::{File, Survey, blocks, checksums};
+use rebundle_sources::{File, Survey, Version, blocks, checksums};
 use tempfile::TempDir;
 
 use super::copy::copy_rows;
@@ -138,7 +138,7 @@ impl Cut {
         &mut self,
         source @ Source { version, .. }: Source<'_>,
         found: &mut Vec<Found>,
-        refused: &Problem,
+        (refused, flags): (&Problem, ImportFlags),
     ) -> anyhow::Result<()> {
         let listed = version.listing.files.iter().collect_vec();
         let end = listed.iter().map(|it| names::span(it).end).max().unwrap_or(0);
@@ -180,6 +180,21 @@ impl Cut {
                 refused.clone().into()
             }
         })?;
+        // No file of theirs is left for the later checks to find a missing part by.
+        if !go_on {
+            let (access, columns, block_column) =
+                (source.access, &version.columns, &version.block_column);
+            let dropped = Version {
+                access,
+                files: &files,
+                columns,
+                block_column,
+                coverage: &version.listing.coverage(),
+            };
+            let flags =
+                ImportFlags { allow_duplicates: true, allow_missing_columns: true, ..flags };
+            dropped.check(None, flags, &()).await?;
+        }
         let cut: HashSet<_> = files.iter().map(|it| &it.input.file.key).collect();
         found.retain(|it| !cut.contains(&it.meta.location.to_string()));
         for file in files.iter().filter(|it| spans(it).overlaps(later)) {
