@@ -79,7 +79,7 @@ are dropped when they are read. Retractions with `revised` stay, and still make 
 
 ## Tests
 
-In `imports/retractions/joins.rs`, these pinned a guess, and now assert the refusal and the way on: the sparse import that comes first, stamps by name,
+In `imports/retractions/joins/`, these pinned a guess, and now assert the refusal and the way on: the sparse import that comes first, stamps by name,
 prices without a chain, and a reorg by `--replace` without hashes. The test that a replacement of the last blocks makes an upsert wait is gone, since that
 declares a correction. Six `known_issue` tests became ordinary ones, or were merged into one. Two more, here and in `upgraded.rs`, now state what is assumed.
 Three tests elsewhere joined an unrelated import across a reorg, and gained a `--blocks`, a `--chain` or a retraction at the true end.

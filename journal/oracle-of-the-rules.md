@@ -24,6 +24,8 @@ No history has `--chain` or `--keep-from`. `script/cases.rs` has 39 cases of rul
 - An update does not answer for what its own table lacked, nor for that table's lag.
 - An import behind a table may count as the one that is declared to replace it. No success is demanded then, nor after a retraction in that bundle or an earlier one, nor where sources end apart.
 - A run may leave a bundle that a retraction has emptied, and may cut where any of its imports' rows end.
+- A source does not answer for a move that came after an edit, its own or one above it. `judge/moves.rs` states that as the product does.
+- An edit on the very rows that were read before is free if one import is behind them, also in two versions.
 - The refresh oracle keeps `is_cut_off` and `has_lost_its_claim`. They excuse a blocked refresh, and never a row.
 
 ## What it found
@@ -33,14 +35,39 @@ No history has `--chain` or `--keep-from`. `script/cases.rs` has 39 cases of rul
 | 61, 382, 100000047 | For an update, the hint `declare X --replaces X` lifted nothing | Fixed |
 | 101002655, 101002781, 101003461 | An overlapping append was refused if both exports had a file with the same bytes | Fixed |
 | 102000107, 102000689, 102005373 | **A loss.** A count of parts makes an export complete, though its extractor left a hole of 8 blocks, which is too short to be unsure. It is no second export either, as the first stays behind the table | [Fixed](bugs/count-of-parts-vouches-for-a-hole.md) |
-| 102003697, 102004250, 102007140 | **A loss.** One source has taken a `--from-block`, and the run moves another to a short export. Retracted blocks are not compared | Open |
-| 102008170 | **A loss.** A table is filtered, and then becomes a copy of a spoilt export that has every filtered row. A table below, last made before the filter, reruns freely | Open, no test |
-| 102008179 | An edit filters the very rows that it read before. By reading, the judge wrongly blames an older version behind them | Open |
+| 102003697, 102004250, 102007140 | **A loss.** One source has taken a `--from-block`, and the run moves another to a short export. Retracted blocks are not compared | Fixed |
+| 102008170 | **A loss.** A table is filtered, and then becomes a copy of a spoilt export that has every filtered row. A table below, last made before the filter, reruns freely | Fixed |
+| 102008179 | An edit filters the very rows that it read before. By reading, the judge wrongly blames an older version behind them | The judge's. Corrected |
 | 102006376, 102006551, 102006849, 102006877, 102007550, 102007649 | A useless hint, a failed repair, a bundle left out and three refusals | Not examined |
 | 101001520 | A retraction's rows are missed two tables on. By reading, the user's word covers it, and the judge is wrong | Open |
 | 101001753, 102000063 | Other overlapping appends are refused | Open, not traced |
 | 101003023, 101003968, 102002684, 102003999 | Refusals that the rule does not seem to name, each with a hint. The first two ask `--complete` of files with ranges in their names | Open |
 | 102001568 | A run leaves a retracted bundle as it was, where another source was cut by `--replace` | Open |
 
-The second loss would end if retracted blocks were excused only while no import comes. There was no time to run the tests that this reaches.
-30,000 histories have not held on these rules. The last batch was stopped after about 8,200 seeds from 102,000,000, with 18 violations, of which 8 are lost rows. A history costs about 0.12 s of CPU.
+## 30,000 histories
+
+The first full batch, from seed 130,000,000 on c8d73a50, had 53 violations. Six were lost rows, and ten wrong rows.
+
+| Seeds, less 130,000,000 | Finding | State |
+|---|---|---|
+| 12419 | **A loss.** An export with placeholders was copied, dropped, and replaced by a sound one with equal counts. The stale copy passed for the replacement | Fixed. Counts speak only for versions of one import, which rule 2 makes hold each other's rows |
+| 19287 | **A loss.** An import had given up a bundle, and so was no old import there. Its second export came in uncompared | Fixed |
+| 15165 | An overlapping append lacked its last part, and the others had only old blocks. With them went the sign of that part, and it exited 0 | Fixed |
+| 2780, 8911 and two more | A repair pins several versions of a source, and ended them all with the shortest | Fixed. Each step ends its own input, which the stand-in worker had never done |
+| 144, 2261 and eleven more | A block that one source lacks and another is unsure of made the first incomplete | Fixed |
+| 10409, 12975, and 110002091 | Wrong rows in process only. The driver lacked the catalog's refusal to pass over a retracted file | The driver has it, and the judge knows when a file is passed over |
+| 3043, 8892 and six more; 12719 and three more | A run removed later bundles that had only retracted rows. The judge did not know that rule | Corrected. It demands that every arm was retracted |
+| 4337, 7548 and others | Refusals after a move that followed an edit. The judge had counted edits instead | Corrected |
+| 4888, 7814 and others | A source had fewer rows than the import that its own is declared to replace | The judge's. Corrected |
+| 18574 | The judge found a replacement not free | It holds since the fix for 19287 |
+| 23426 | An update read a run's rows and kept none, so a redo applied nothing twice | The judge's. Corrected |
+| 24887, 27019 | An edit on the same two inputs, and an end that only a file's name shows | The judge's. Corrected |
+| 3297, 4553, 20072, 10073, 13025 | Refusals after an overlapping append, of a sparse import or inside an earlier overlap | Open, among the known issues. Each has a hint that lifts it |
+| 23285 | One dataset is declared to replace another. The product compares their counts, and the judge cannot | Open in the judge |
+
+## Two excuses, checked
+
+| Excuse | Finding | Now |
+|---|---|---|
+| The same sole input | It held for any number of imports, though only one import makes an edit free. And it hid those cases from the count of excused losses | It needs one import, and is counted. It covers several inputs, if all are the same |
+| More than one edit since | Too wide and too narrow. Two edits excused a refusal with no move after them, and one edit before a move did not, if the move kept its text | The order of edits and moves is followed |

@@ -11,7 +11,7 @@ Found by an independent test of the documented limits. Logs took a reorg and tra
 blocks in which both had rows are a gap to their joins, through any tables, until the other retracts, replaces or
 declares them. A dispute of under 1,000 blocks is a gap to a join without chain IDs too. The plan says which sources meet.
 
-**Tests.** `imports/retractions/joins.rs`.
+**Tests.** `imports/retractions/joins/`.
 
 **Cost.** Two unnamed chains that share under 1,000 blocks need `--allow-other-chain` to be joined. Imports with neither
 hashes nor a chain's name cannot be known to share a chain, and are not compared.

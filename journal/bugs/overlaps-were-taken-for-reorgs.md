@@ -13,7 +13,7 @@ counted as ahead of the next.
 **Fix:** An import compares the blocks that come again, by their hashes or else by their rows. Only a change is a reorg. The other
 sources' doubt is kept by the block, and cleared by the block.
 
-**Test:** `imports/retractions/joins.rs`, and `tables_follow_every_reorg_and_join_no_two_forks`. The latter found a fault in a
+**Test:** `imports/retractions/joins/`, and `tables_follow_every_reorg_and_join_no_two_forks`. The latter found a fault in a
 first version, where an equal hash confirmed all earlier blocks: a source can be patched together from two forks.
 
 **Cost:** Without hashes, one worker reads up to 10,000 replaced blocks again, if another import names the same chain. A source

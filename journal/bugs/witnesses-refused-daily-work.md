@@ -10,6 +10,6 @@ and blocks counted that the first import no longer had.
 being ahead of the other. An upsert's target and blocks beyond the import's end are left out.
 `Flow::required` alone did not tell an upsert, as it has the bases of all arms.
 
-**Tests.** `imports/retractions/joins.rs`.
+**Tests.** `imports/retractions/joins/`.
 
 **Cost.** An import that is recorded as ahead is taken to have the other's next reorg of those blocks already.

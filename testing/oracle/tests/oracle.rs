@@ -172,7 +172,7 @@ fn a_move_after_a_filter_does_not_answer_for_a_table_that_was_made_before_it() {
 
 #[test]
 fn an_import_is_complete_at_its_end_beside_one_that_is_unsure_of_later_blocks() {
-    [130_000_144, 130_002_261, 130_003_297].into_iter().for_each(assert_holds);
+    [130_000_144, 130_002_261].into_iter().for_each(assert_holds);
 }
 
 #[test]

@@ -19,6 +19,8 @@ impl Judge<'_> {
         let known = self.names.get(name).copied();
         let previous = known.and_then(|table| self.tables[table].version.clone());
         let Folder { files, lost, .. } = import.folder(chain);
+        let repeats_a_retracted_file =
+            previous.iter().any(|it| files.iter().any(|file| it.has_retracted(file)));
         let has_rows = files.iter().any(|file| !file.rows.is_empty());
         let (declared, retractions) = known
             .map(|it| (self.tables[it].declared.clone(), self.tables[it].retractions.len()))
@@ -47,7 +49,9 @@ impl Judge<'_> {
             let fits = previous.map_or(from.is_none(), |previous| match mode {
                 Mode::Append => {
                     let (start, end) = (export.blocks.start, previous.tip);
-                    (end <= start || repeats_exactly(start..end)) && end <= export.blocks.end
+                    (end <= start || repeats_exactly(start..end))
+                        && end <= export.blocks.end
+                        && !repeats_a_retracted_file
                 }
                 Mode::FromBlock(from) => {
                     let has_later_rows = previous.rows.last().is_some_and(|it| it.block >= *from);

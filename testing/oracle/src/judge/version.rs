@@ -78,11 +78,9 @@ impl Version {
                 Layout::Shards(_) | Layout::Dealt => import.export.files == 1,
                 Layout::Ranges | Layout::BundleParts | Layout::Days | Layout::Sorted(_) => true,
             };
-        new.retain(|File { rows, load, .. }| {
-            let is_covered = |it: &Self| rows.last().is_some_and(|row| row.block < it.tip);
-            !may_pass_over
-                || !kept.is_some_and(is_covered)
-                || !retracted.iter().any(|it| (&it.rows, it.load) == (rows, *load))
+        new.retain(|file| {
+            let is_covered = |it: &Self| file.rows.last().is_some_and(|row| row.block < it.tip);
+            !(may_pass_over && kept.is_some_and(|it| it.has_retracted(file) && is_covered(it)))
         });
         let is_held = |row: &Row| {
             row.block < until && kept.is_some_and(|it| it.rows.binary_search(row).is_ok())
@@ -189,6 +187,10 @@ impl Version {
         self.blocks
             .iter()
             .any(|it| it.rows == 0 && (it.is_vouched || it.was_vouched || it.is_named))
+    }
+
+    pub fn has_retracted(&self, file: &File) -> bool {
+        self.retracted.iter().any(|it| (&it.rows, it.load) == (&file.rows, file.load))
     }
 
     /// Whether its files vouch for all blocks of a bundle that have rows, and leave none unsure.

@@ -108,6 +108,11 @@ fn a_dropped_import_behind_a_source_is_restored_or_replaced() {
         }
         let told = catalog.stops(JOIN, FIXES[0], "t");
         catalog.follow(&told);
+        if is_replaced {
+            // The source still has the dropped one's values, which may be why that was replaced.
+            assert!(catalog.stops(JOIN, FIXES[0], "t").contains("`rebundle refresh of_txs`"));
+            catalog.frees(COPY, &["txs"], "of_txs");
+        }
         catalog.frees(JOIN, FIXES[0], "t");
     }
 }
