@@ -181,6 +181,26 @@ fn a_repair_is_not_cut_short_by_a_later_version_of_its_source() {
 }
 
 #[test]
+fn rows_in_blocks_that_one_source_was_unsure_of_are_not_cut_off() {
+    assert_holds(131_003_995);
+}
+
+#[test]
+fn a_move_to_a_stale_table_is_refused_in_retracted_blocks_too() {
+    assert_holds(131_010_868);
+}
+
+#[test]
+fn shards_are_not_complete_in_a_bundle_for_having_no_rows_there() {
+    assert_holds(131_011_454);
+}
+
+#[test]
+fn a_second_export_is_found_whichever_imports_count_as_the_old_ones() {
+    assert_holds(131_013_645);
+}
+
+#[test]
 fn an_overlap_that_adds_nothing_is_refused_for_its_missing_part() {
     assert_holds(130_015_165);
 }

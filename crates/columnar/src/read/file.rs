@@ -87,7 +87,7 @@ pub async fn matches_etag(Input { store, file }: &Input) -> Result<Option<bool>,
 }
 
 /// Refuses a file that its ETag shows to be damaged, or that needs a proof and has none.
-async fn prove(input: &Input) -> Result<(), Error> {
+pub async fn prove(input: &Input) -> Result<(), Error> {
     let SourceFile { key, etag, origin, .. } = &input.file;
     let can_show_damage = matches!(rebundle_s3::hash_in_etag(etag), Some((_, None)));
     if !can_show_damage && origin.needs_proof.is_none() {

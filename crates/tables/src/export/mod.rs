@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rebundle_client::Client;
-use rebundle_columnar::{Input, target_schema};
+use rebundle_columnar::{Input, prove, target_schema};
 use rebundle_model::api::tables::{TableContent, TableFiles};
 use rebundle_model::job::DataFile;
 use rebundle_model::layout::UploadKey;
@@ -19,13 +19,14 @@ use rebundle_model::schema::Columns;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BlockSet, Coverage, Problem, ProblemKind, TableName};
 use rebundle_sources::checksums;
+
 use serde::Serialize;
 
 use self::rewrite::Rewrite;
 use self::staging::Staging;
 use self::widen::widen;
 use crate::steps::{Progress, for_each_file};
-use crate::stores::{Content, inputs};
+use crate::stores::{Content, inputs, read_problem};
 
 /// How many versions to try, when each is replaced and collected while it is being copied.
 const VERSIONS_TO_TRY: usize = 5;
@@ -124,6 +125,9 @@ async fn copy_version(
         let name = format!("{blocks}part{place:06}.parquet");
         let (files, schema, rewrite) = (staging.files(), schema.clone(), rewrite.clone());
         async move {
+            if input.file.origin.is_unverified {
+                prove(&input).await.map_err(read_problem)?;
+            }
             let file = files.make(&name, |path| File::create(path))?;
             let file = file.with_context(|| format!("cannot create {name}"))?;
             match rewrite {

@@ -86,9 +86,15 @@ impl Replacement {
         if let Some((import, stamps)) = lag.present.as_ref().filter(|_| !blocks.is_empty()) {
             blocks = blocks.intersection(&fewer_than((*import, stamps))?);
         }
-        let gone = retracted::since(records, held.iter().copied(), &blocks.bundles())?;
-        let blocks = blocks.difference(&gone).hull();
-        Ok(blocks.map(|it| Fewer { remedy: self.remedy(lag), blocks: it.into() }))
+        // Its own source may have followed one reorg, and not yet the next. Nothing shows that of another.
+        if has_its_place {
+            blocks = blocks.difference(&retracted::since(
+                records,
+                held.iter().copied(),
+                &blocks.bundles(),
+            )?);
+        }
+        Ok(blocks.hull().map(|it| Fewer { remedy: self.remedy(lag), blocks: it.into() }))
     }
 
     /// Whether an import that is behind the `new` rows is the `old` one, or is declared to be.

@@ -189,12 +189,19 @@ impl Replacement {
         }
         let is_on_old_imports = new == now || new == recorded;
         let mut reasons = self.flaws(bundle, censuses);
-        let comers = new.iter().filter(|it| !now.contains(it) && !recorded.contains(it));
-        for (comer, goer) in iproduct!(comers, self.goers(now, new)) {
-            let [comer, goer] = [comer, &goer].map(|it| &self.imports[it]);
-            if comer.is_second_export_of(goer) {
-                reasons.add_second_export(comer, goer);
-            }
+        let second_exports = |old: &BTreeSet<TableId>| {
+            let pairs = iproduct!(new.difference(old), self.goers(old, new));
+            pairs
+                .filter(|(a, b)| self.imports[a].is_second_export_of(&self.imports[b]))
+                .map(|it| (*it.0, it.1))
+                .collect_vec()
+        };
+        // An update keeps the recorded imports behind its rows, whatever its table's sources have moved to.
+        let may_stay = second_exports(recorded).is_empty();
+        for (comer, goer) in
+            second_exports(now).iter().filter(|it| !(may_stay && recorded.contains(&it.0)))
+        {
+            reasons.add_second_export(&self.imports[comer], &self.imports[goer]);
         }
         // Rows that have come since the submit may be of any chain.
         let is_unseen = |it: &TableId| !new.contains(it) && !chains.compared.contains(it);

@@ -73,7 +73,7 @@ impl Swaps {
         new: &Content,
     ) -> Result<Option<Objection>> {
         let job = new.made_by();
-        if let Some(reason) = self.lacking_blocks(records, [held.made_by(), job])? {
+        if let Some(reason) = self.lacking_blocks(records, held, job)? {
             return Ok(Some(Objection::Refused(reason)));
         }
         if held.files.is_empty() {
@@ -155,19 +155,22 @@ impl Swaps {
         self.behind.get(&job.run, || Provenance::of_run(records, &job.run))
     }
 
-    /// Why the `new` job may not replace the rows of the `old`, if those have blocks that it lacks.
+    /// Why the `new` job may not replace the `held` rows, if those have blocks that it lacks.
     fn lacking_blocks(
         &self,
         records: &dyn Records,
-        [old, new]: [&JobId; 2],
+        held: &Content,
+        new: &JobId,
     ) -> Result<Option<String>> {
         let missing = self.holes(records, new)?.within(&new.bundle.blocks().into()).missing;
         if missing.is_empty() {
             return Ok(None);
         }
-        let (had, [old, now]) =
-            (self.holes(records, old)?, [self.behind(records, old)?, self.behind(records, new)?]);
-        let mut lacking = missing.difference(&had.missing.union(&had.unsure));
+        let [old, now] = [self.behind(records, held.made_by())?, self.behind(records, new)?];
+        let had = self.holes(records, held.made_by())?;
+        // Where one source was unsure, another may have given rows.
+        let mut lacking =
+            missing.difference(&had.missing.union(&had.unsure.difference(&held.blocks())));
         lacking = lacking.difference(&retracted::behind(records, &old, &lacking.bundles())?);
         if !lacking.is_empty() {
             let [had, now] = [&old, &now].map(|it| it.within(&every_bundle()));

@@ -34,7 +34,7 @@ pub(super) struct AtWork {
     pub unopened: BTreeSet<RunId>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Writers(BTreeMap<RunId, Run>);
 
 impl AtWork {
@@ -55,8 +55,8 @@ impl AtWork {
         Ok(all)
     }
 
-    pub fn take(&mut self, table: TableId) -> Writers {
-        self.by_table.remove(&table).unwrap_or_default()
+    pub fn on(&self, table: TableId) -> Writers {
+        self.by_table.get(&table).cloned().unwrap_or_default()
     }
 }
 
@@ -188,7 +188,7 @@ impl Company {
                 || recipes.chosen.iter().any(|it| it.0.recipe.contains(&run));
             if can_move_rows(recipe) {
                 Some(MOVING)
-            } else if !recipe.gone.is_empty() || !recipe.left_behind.is_empty() {
+            } else if !recipe.left_behind.is_empty() {
                 Some(REMOVAL)
             } else if claimed.is_empty()
                 || asked.is_none_or(|it| !it.difference(&claimed).is_empty())

@@ -113,6 +113,23 @@ fn a_rerun_stops_at_the_lowest_end_unless_the_table_has_later_blocks() {
 }
 
 #[test]
+fn a_union_keeps_one_arms_rows_in_blocks_that_the_other_was_unsure_of() {
+    let cluster = Cluster::start("");
+    for (name, start, end) in [("a", 0, 1147), ("a", 2595, 2900), ("b", 0, 2900)] {
+        let rows = format!("select b as block_number, b as {name} from range({start}, {end}) r(b)");
+        crate::imports::write_query(&cluster, &format!("{name}{start}/data"), &rows);
+        cluster.ok(&format!("import {name} {name}{start} --append"));
+    }
+    let union = "select block_number, a as n from a union all select * from b";
+    run(&cluster, "t", union, "--blocks 0:2000").exits(0);
+    cluster.ok("restore a");
+    run(&cluster, "t", union, "").exits(1).says("the input lacks blocks");
+    run(&cluster, "short", "select block_number, a as n from a", "").exits(0);
+    cluster.run("publish short --as t").exits(2);
+    assert_rows(&cluster, "t", &[(0..1147, 0), (0..2000, 0)]);
+}
+
+#[test]
 fn a_publish_shortens_no_arm_of_a_union_of_chains() {
     let cluster = Cluster::start("");
     let total =
