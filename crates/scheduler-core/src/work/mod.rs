@@ -21,6 +21,7 @@ mod preempt;
 mod readers;
 mod rebalance;
 mod results;
+mod round;
 mod scan;
 mod sharing;
 mod sources;
