@@ -192,10 +192,14 @@ impl Census {
                 && sure.difference(&vouched).is_empty()
                 && unsure.difference(lacking).is_empty()
         };
-        let mut blocks = zip(bundle.first_block().., rows.unpack());
-        narrow.is_empty()
-            && (unsure.is_empty() || ends_early())
-            && blocks.all(|(block, rows)| rows == 0 || vouched.contains(block))
+        let mut with_rows =
+            zip(bundle.first_block().., rows.unpack()).filter(|it| it.1 > 0).peekable();
+        // Shards name their blocks too, and the one that is lost may have had this bundle's only rows.
+        let is_vouched = match with_rows.peek() {
+            Some(_) => with_rows.all(|it| vouched.contains(it.0)),
+            None => vouched.overlaps(bundle.blocks()),
+        };
+        narrow.is_empty() && (unsure.is_empty() || ends_early()) && is_vouched
     }
 
     /// The blocks of its `bundle` in which the `other` has more rows.
