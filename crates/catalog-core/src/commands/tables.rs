@@ -283,8 +283,13 @@ fn refuse_to_shrink(txn: &Txn, new: &Table, old: &Table) -> Result<()> {
     let absent = before.blocks.bundles().difference(&after.blocks.bundles());
     let absent = summaries::at(txn, old, old.version, &absent)?;
     let with_rows: BlockSet = absent.iter().filter(|it| it.rows > 0).map(|it| it.blocks).collect();
+    // Where one source was unsure, another may have given rows.
+    let cut = before.unsure().intersection(&after.missing()).bundles();
+    let cut = txn.find_many(cut.iter().map(|it| keys::partition(old.id, it)))?;
+    let cut = cut.into_iter().filter_map(|it| it?.content);
+    let with_rows = cut.fold(with_rows, |all, it| all.union(&it.blocks()));
     let lacking =
-        before.known.difference(&after.blocks).union(&with_rows.intersection(&before.blocks));
+        before.known.union(&with_rows.intersection(&before.blocks)).difference(&after.blocks);
     let lacking = lacking.difference(&arms::gone(txn, old.id, &lacking)?);
     let (from, name, rows, rows_before) = (&new.name, &old.name, new.totals.rows, old.totals.rows);
     let message = if !lacking.is_empty() {

@@ -5,29 +5,28 @@
 //! Counts would not show it, since the same run may add others.
 
 use std::collections::BTreeSet;
+use std::slice;
 
-use itertools::chain;
-use rebundle_model::census::ForecastQuestion;
-use rebundle_model::flow::Drift;
+use itertools::{Itertools, chain};
+use rebundle_model::flow::{Drift, Flow};
+use rebundle_model::inspection::Unproven;
 use rebundle_model::schema::{Column, ColumnType};
-use rebundle_model::table::{TablePin, TableVersion};
-use rebundle_model::{
-    BlockRange, BlockSet, BundleSet, RunId, RunSeq, TableId, TableName, list_ranges,
-};
+use rebundle_model::{BlockSet, BundleSet, RunId, RunSeq, TableName, list_ranges};
 
+use super::rule::NewRows;
+use crate::lineage::applied::{self, Applied};
 use crate::lineage::ends::Reach;
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
-use crate::lineage::recipes::{self, onwards};
-use crate::lineage::whole::add_spanned;
-use crate::lineage::{applied, coverage, drift, provenance, retracted};
+use crate::lineage::pinned::Pinned;
+use crate::lineage::run_input::RunInput;
+use crate::lineage::sets::{blocks_before, blocks_from, try_united};
+use crate::lineage::{coverage, drift, recipes, retracted};
 use crate::state::censuses::Stamps;
-use crate::state::keys;
+use crate::state::load;
 use crate::state::provenance::{Drifts, Holes, Provenance};
 use crate::state::records::{Run, Table};
-use crate::state::store::Typed;
 use crate::state::summaries::{self, every_bundle};
-use crate::state::writers::Recipe;
 use crate::{Records, Result};
 
 /// The `blocks` of an `import` that rows may have moved to, and that the table will not have.
@@ -39,72 +38,71 @@ pub struct Overhang {
     pub excused: BlockSet,
     /// The columns that later blocks cannot change.
     settled: BTreeSet<String>,
-    /// It does the same work, and may lose rows.
+    /// For a run, the one that does the same work, and may lose rows.
     pub command: String,
 }
 
 /// A run that is to replace rows.
-struct NewRows<'a> {
+struct Writing<'a> {
+    records: &'a dyn Records,
     provenance: &'a Provenance,
     drifts: &'a Drifts,
-    /// What it reads by the bundle.
-    sources: Vec<(TableId, TableVersion)>,
-    /// Whether it reads any table but its target.
-    reads_others: bool,
-    /// The blocks that it writes.
-    written: BlockSet,
-    /// The target's others, and those that it was never meant to have.
-    elsewhere: BlockSet,
+    /// Of what it reads by the bundle.
+    reach: Reach<'a>,
+    /// The blocks that the target will have, and those that it was never meant to.
+    has: BlockSet,
 }
 
 impl Overhang {
-    /// For a `run` that replaces the rows of that `maker`.
+    /// For a `run`, with its ID and provenance, that replaces rows with the `old` provenance.
     pub fn of(
-        records: &dyn Records,
-        target: &Table,
+        target @ &Pinned { records, .. }: &Pinned,
         run: &Run,
-        maker: &RunId,
+        (id, provenance): (&RunId, &Provenance),
+        old: &Provenance,
     ) -> Result<Option<Self>> {
-        if run.may_shrink || run.repairs.is_some() || target.pin().is_lookup() {
-            return Ok(None);
-        }
-        let id = applied::marker(records, target.id, run.opened.seq)?.expect("it has a function");
-        let provenance = Provenance::of_run(records, &id)?;
-        let Some(drifts) = provenance.drifts().filter(|it| it.rows > Drift::Fixed) else {
+        let is_guarded = !run.may_shrink && run.repairs.is_none() && !target.is_lookup;
+        let Some(drifts) = provenance.drifts().filter(|it| is_guarded && it.rows > Drift::Fixed)
+        else {
             return Ok(None);
         };
-        let recipes = recipes_of(records, run)?;
+        let steps = applied::by(records, target.id(), run.opened.seq)?;
+        let recipes = steps.iter().map(|it| &it.recipe).collect_vec();
+        // An update of only its own table reads nothing that has changed.
+        if recipes.iter().flat_map(|it| it.tables()).all(|it| it.id == target.id()) {
+            return Ok(None);
+        }
         // A later step's own table is the output of the one before.
-        let later = recipes[1..].iter().flat_map(|it| &it.inputs).filter(|it| it.id != target.id);
-        let asked = recipes[0].asked.as_ref().and_then(|it| it.blocks.ranges().first());
-        let mut elsewhere = other_blocks(records, target, &run.bundles)?
-            .union(&BlockRange { start: 0, end: asked.map_or(0, |it| it.start) }.into());
+        let later = recipes[1..].iter().flat_map(|it| &it.inputs).filter(|it| it.id != target.id());
+        let sources = chain(&recipes[0].inputs, later).map(|it| (it.id, it.version)).collect_vec();
+        let (sources, holes) = (Pinned::all(records, &sources)?, Holes::of_run(records, id)?);
+        let mut new = Writing::of(target, (provenance, &drifts), &sources, (&run.bundles, &holes))?;
+        let mut command = format!("rebundle redo {id} --allow-shrink");
         if let Some(terms) = &run.remakes {
-            let others = of_other_passes(records, target, &terms.remade.recipe)?;
-            elsewhere = elsewhere.union(&(&others.difference(&run.bundles)).into());
+            let others = of_other_passes(records, &target.table, &terms.remade.recipe)?;
+            new.has = new.has.union(&(&others.difference(&run.bundles)).into());
+            command = format!("rebundle refresh {} --allow-shrink", target.name);
         }
-        let new = NewRows {
-            provenance: &provenance,
-            drifts: &drifts,
-            sources: chain(&recipes[0].inputs, later).map(|it| (it.id, it.version)).collect(),
-            reads_others: recipes.iter().flat_map(Recipe::tables).any(|it| it.id != target.id),
-            written: BlockSet::from(&run.bundles).difference(&Holes::of_run(records, &id)?.missing),
-            elsewhere,
-        };
-        let Some((import, blocks)) = new.overhang(records, maker)? else { return Ok(None) };
-        // Even a retracted block's total may count blocks that still stand.
-        let excused = match recipes.iter().any(can_move_rows) {
-            true => BlockSet::default(),
-            false => {
-                retracted::behind(records, &Provenance::of_run(records, maker)?, &run.bundles)?
+        let found = new.by(&steps, (old, &run.bundles))?;
+        Ok(found.map(|it| Self { command, ..it }))
+    }
+
+    /// Those of the `old` table's bundles, if the `new` one were published over it. Each function behind that is
+    /// judged as if it had written the old one.
+    pub fn of_publish(new: &Pinned, old: &Pinned) -> Result<Vec<(BundleSet, Self)>> {
+        let (records, mut found) = (new.records, Vec::new());
+        for (maker, own) in summaries::by_maker(&new.held(&every_bundle())?) {
+            let provenance = Provenance::of_run(records, maker)?;
+            let drifts = provenance.drifts().filter(|it| it.rows > Drift::Fixed && !old.is_lookup);
+            let Some(drifts) = drifts else { continue };
+            let steps = applied::by(records, new.id(), load::run(records, maker)?.opened.seq)?;
+            let written = (&own, &Holes::of_run(records, maker)?);
+            let mut rows = Writing::of(new, (&provenance, &drifts), slice::from_ref(new), written)?;
+            for (old, its) in old.made(&own)? {
+                found.extend(rows.by(&steps, (&old, &its))?.map(|it| (its, it)));
             }
-        };
-        let command = match run.remakes {
-            Some(_) => format!("rebundle refresh {} --allow-shrink", target.name),
-            None => format!("rebundle redo {id} --allow-shrink"),
-        };
-        let settled = drifts.columns.into_keys().collect();
-        Ok(Some(Self { import, blocks, excused, settled, command }))
+        }
+        Ok(found)
     }
 
     /// Whether a row with another value there is another row. Later blocks may change a price or an average
@@ -115,48 +113,73 @@ impl Overhang {
         !is_fraction || self.settled.contains(&column.name)
     }
 
-    /// Why the `target` may not have that `loss`.
-    pub fn reason(&self, target: &TableName, loss: &str) -> String {
-        let Self { import, command, .. } = self;
-        let beyond = list_ranges(self.blocks.ranges());
-        format!(
-            "`{target}` would lose {loss}, and rows may have moved to blocks {beyond}: \
-             `{import}` has those, but another source or the table's `--blocks` leaves them out; import \
-             them for every source and refresh, or total a table that ends where `{target}` does, or run \
-             the function without `--blocks`, or with a `WHERE` that leaves them out. A fix that is meant \
-             to drop or change rows needs `--allow-shrink`: `{command}`"
-        )
+    /// Why the `target` may lose no rows.
+    pub fn why(&self, target: &TableName) -> Unproven {
+        let (import, beyond) = (&self.import, list_ranges(self.blocks.ranges()));
+        let cause = format!(
+            "rows may have moved to blocks {beyond}: `{import}` has those, but another source or the \
+             table's `--blocks` leaves them out"
+        );
+        let way_on = format!(
+            "import them for every source and refresh, or total a table that ends where `{target}` \
+             does, or run the function without `--blocks`, or with a `WHERE` that leaves them out"
+        );
+        Unproven { cause, way_on }
     }
 }
 
-impl NewRows<'_> {
-    /// The first import with blocks that the target will not have, and that the rows of that `maker` may move to.
-    fn overhang(
-        &self,
-        records: &dyn Records,
-        maker: &RunId,
-    ) -> Result<Option<(TableName, BlockSet)>> {
-        // An update of only its own table reads nothing that has changed.
-        if !self.reads_others {
-            return Ok(None);
-        }
-        let (old, reach) =
-            (Provenance::of_run(records, maker)?.spanned, Reach::of(records, &self.sources)?);
-        let has = self.written.union(&self.elsewhere);
+impl<'a> Writing<'a> {
+    fn of(
+        target: &Pinned<'a>,
+        (provenance, drifts): (&'a Provenance, &'a Drifts),
+        sources: &[Pinned],
+        (bundles, holes): (&BundleSet, &Holes),
+    ) -> Result<Self> {
+        let Pinned { records, table, version, .. } = target;
+        let others = coverage::at(*records, table, *version, &every_bundle().difference(bundles))?;
+        let has = others.blocks.union(&BlockSet::from(bundles).difference(&holes.missing));
+        Ok(Self {
+            records: *records,
+            provenance,
+            drifts,
+            reach: Reach::of(*records, sources)?,
+            has,
+        })
+    }
+
+    /// If these `steps` make its rows, which replace `bundles` with the `old` provenance.
+    fn by(
+        &mut self,
+        steps: &[Applied],
+        (old, bundles): (&Provenance, &BundleSet),
+    ) -> Result<Option<Overhang>> {
+        let asked = steps[0].recipe.asked.as_ref().and_then(|it| it.blocks.ranges().first());
+        self.has = self.has.union(&blocks_before(asked.map_or(0, |it| it.start)));
+        let Some((import, blocks)) = self.overhang(old)? else { return Ok(None) };
+        // Even a retracted block's total may count blocks that still stand.
+        let excused = match steps.iter().any(|it| can_move_rows(&it.recipe)) {
+            true => BlockSet::default(),
+            false => retracted::behind(self.records, old, bundles)?,
+        };
+        let settled = self.drifts.columns.keys().cloned().collect();
+        Ok(Some(Overhang { import, blocks, excused, settled, command: String::new() }))
+    }
+
+    /// The first import with blocks that the target will not have, and that the `old` rows may move to.
+    fn overhang(&self, old: &Provenance) -> Result<Option<(TableName, BlockSet)>> {
         for (id, name, _, stamps) in self.provenance.spanned.iter() {
-            let then = || old.iter().filter(|it| it.0 == id);
+            let then = || old.spanned.states_of(id);
             let shared = |all: BundleSet, its: &Stamps| all.difference(&stamps.shared_with(its));
             let changed =
-                then().next().map(|_| then().map(|it| it.3).fold(stamps.bundles(), shared));
+                then().next().map(|_| then().map(|it| it.1).fold(stamps.bundles(), shared));
             let changed = BlockSet::from(&changed.unwrap_or_default());
             if changed.is_empty() && !self.drifts.is_moved_by(id) {
                 continue;
             }
-            let Some(has) = reach.in_chain_of(id, stamps, &has)? else { continue };
-            let read = BlockRange { start: 0, end: self.drifts.end_of(id) };
-            let outside =
-                BlockSet::from(&stamps.bundles()).intersection(&read.into()).difference(&has);
-            let later = BlockSet::from(&onwards(0)).difference(&up_to_the_end(&has));
+            let Some(has) = self.reach.in_chain_of((id, stamps), &self.has)? else { continue };
+            let read = BlockSet::from(&stamps.bundles())
+                .intersection(&blocks_before(self.drifts.end_of(id)));
+            let (outside, later) = (read.difference(&has), blocks_from(has.end()));
             // Sources often begin at different blocks, so only new files count before the end.
             let mut blocks = outside.intersection(&changed).difference(&later);
             // Even old blocks may draw rows, after an edit or a fix of any table between.
@@ -174,48 +197,20 @@ impl NewRows<'_> {
 
 /// The bundles that a run would replace, if it may have an overhang.
 pub(super) fn watched(
-    records: &dyn Records,
-    ForecastQuestion { reads, whole, flow, ends, .. }: &ForecastQuestion,
-    target: &Table,
+    target: &Pinned,
+    input: &RunInput,
+    flow: &Flow,
+    new: &NewRows,
 ) -> Result<BundleSet> {
-    let pin = |&(id, version): &(TableId, TableVersion)| {
-        Ok(TablePin { version, ..coverage::retained(records, id, version)?.pin() })
-    };
-    let sources = reads.sources.iter().map(pin).collect::<Result<Vec<_>>>()?;
-    let plan = (Some(flow), &*target.block_column);
-    let drifts = drift::of_run(records, [&sources, whole], &reads.bundles, plan)?;
-    let Some(drifts) = drifts.filter(|it| it.rows > Drift::Fixed) else {
+    let drifts = drift::of_run(input, Some(flow), &target.table.block_column)?;
+    let reads_others = input.tables().any(|it| it.0.id() != target.id());
+    let Some(drifts) = drifts.filter(|it| reads_others && it.rows > Drift::Fixed) else {
         return Ok(BundleSet::default());
     };
-    let mut provenance = provenance::of_run(records, &reads.sources, target.id, &reads.bundles)?;
-    add_spanned(records, whole.iter().map(|it| (it.id, it.version)), &mut provenance)?;
-    let missing = coverage::of_run(records, &reads.sources, &reads.bundles, ends)?.missing;
-    let new = NewRows {
-        provenance: &provenance,
-        drifts: &drifts,
-        sources: reads.sources.clone(),
-        reads_others: chain(&sources, whole).any(|it| it.id != target.id),
-        written: BlockSet::from(&reads.bundles).difference(&missing),
-        elsewhere: other_blocks(records, target, &reads.bundles)?,
-    };
-    let held = summaries::at(records, target, target.version, &reads.bundles)?;
-    let mut watched = BundleSet::default();
-    for (maker, bundles) in summaries::by_maker(&held) {
-        if new.overhang(records, maker)?.is_some() {
-            watched = watched.union(&bundles);
-        }
-    }
-    Ok(watched)
-}
-
-fn up_to_the_end(blocks: &BlockSet) -> BlockSet {
-    BlockRange { start: 0, end: blocks.hull().map_or(0, |it| it.end) }.into()
-}
-
-/// Those that a `table` has outside these `bundles`.
-fn other_blocks(records: &dyn Records, table: &Table, bundles: &BundleSet) -> Result<BlockSet> {
-    let others = every_bundle().difference(bundles);
-    Ok(coverage::at(records, table, table.version, &others)?.blocks.difference(&bundles.into()))
+    let new =
+        Writing::of(target, (&new.behind, &drifts), &input.sources, (input.bundles, &new.holes))?;
+    let held = target.made(input.bundles)?.into_iter();
+    try_united(held.map(|(old, its)| Ok(new.overhang(&old)?.map(|_| its).unwrap_or_default())))
 }
 
 /// The bundles that a refresh can make with other recipes than its pass's `own`.
@@ -225,7 +220,7 @@ fn of_other_passes(records: &dyn Records, table: &Table, own: &[RunSeq]) -> Resu
         let mut covered = Vec::new();
         for input in runs.iter().flat_map(|it| history.recipe(*it).tables()) {
             match input.table_now(records)? {
-                Some(it) if it.id == table.id || it.pin().is_lookup() => {}
+                Some(it) if it.id == table.id || it.is_lookup() => {}
                 Some(it) => covered.push(coverage::of(records, &it)?.blocks),
                 None => covered.push(BlockSet::default()),
             }
@@ -236,13 +231,4 @@ fn of_other_passes(records: &dyn Records, table: &Table, own: &[RunSeq]) -> Resu
             .union(&lags.fold(claimed.intersection(&any.bundles()), |due, it| due.difference(&it)));
     }
     Ok(all)
-}
-
-/// Oldest first.
-fn recipes_of(records: &dyn Records, run: &Run) -> Result<Vec<Recipe>> {
-    let (table, seq) = (run.opened.table, run.opened.seq);
-    Ok(match records.find(&keys::remake(table, seq))? {
-        Some(remake) => remake.steps.into_iter().map(|it| it.1).collect(),
-        None => Vec::from_iter(records.require(&keys::writer(table, seq))?.recipe().cloned()),
-    })
 }

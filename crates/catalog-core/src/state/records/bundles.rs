@@ -59,6 +59,11 @@ impl Content {
         self.kept_by.as_ref().unwrap_or(&self.staged_by)
     }
 
+    /// In each file, from its first row to its last.
+    pub(crate) fn blocks(&self) -> rebundle_model::BlockSet {
+        self.files.iter().map(|it| it.blocks).collect()
+    }
+
     /// The run that last changed the rows.
     pub fn changed_by(&self) -> &RunId {
         self.same_since.as_ref().unwrap_or(&self.made_by().run)
