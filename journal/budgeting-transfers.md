@@ -14,7 +14,7 @@ of 0.1 s took 200 s. Three things fed the collapse:
 Gaps within bodies count towards what is usual.
 
 **A window on the input under way.** Slots report how much longer their transfers take than 20 MB/s needs. Past 0.3 s the scheduler leases less,
-as TCP Vegas sends less. The store has one window, which users share through the usual order of dispatch, and each scan has its own.
+[if the store then moves as much](#a-cut-is-a-trial). The store has one window, which users share through the usual order of dispatch, and each scan has its own.
 The store's follows the median report, so a slow prefix does not close it for others. A scan's follows the mean, so one slow backend in sixteen does.
 
 | Not chosen | Why |
@@ -61,3 +61,63 @@ Sixteen backends of 20 MB/s, one of them ten times slower. Its files need 25 s.
 A budget of one copy for twenty answers looked small. But the fast backends earned it and the slow one got all of it: nearly a copy for each of its
 requests. 45 s is 1.8 times what that backend needs, and the aim was 1.5. The first leases still pile up there before any delay is known, and uploads
 wait for it although another key would take them elsewhere.
+
+## A cut is a trial
+
+Delay alone was a poor guide. Connections of 1 MB/s looked like a queue, and left 3 or 4 slots of 12 at work. [On 104 slots](where-the-time-goes.md), three sick store
+machines made the window swing between 400 and 4,300 MB, and a load that was not the runs' closed it to 4 MB.
+
+**A baseline of time and rate lost.** It fitted a time for each request and one for each byte to what the deepest cut left, and counted only the rest as a queue.
+It passed in virtual time. On real processes 4 of 30 slots worked: a few transfers that seemed quick pulled the baseline down, some of them reads that had asked for more
+than their object held. Any rule that follows the least delay has that flaw. The commit "Tell slow connections from a queue by a baseline of time and rate" has it.
+
+**Now the bytes that the store moves decide.**
+
+| Rule | Why |
+|---|---|
+| No queue is assumed while transfers of up to 128 KiB are prompt | A slow connection hardly delays those, so it needs no trial at all |
+| A cut that costs over half of its part of the rate, or 15%, is taken back | The delay is then foreign, or the store is below its knee |
+| The window then rises for as long as that gains, and rests for 8 s to 2 minutes | It errs towards throughput, and trials cost little |
+| If taking it back brings no more, cuts go on | With one slow backend the rate falls by itself, as slots get stuck there |
+| A rate that scatters by over a tenth is not believed against a shorter queue | On 30 slots a steady 25 MB/s read as 10 to 41, since a task's uploads end together |
+| A scan that is most of the load has the only window | Two would spoil each other's trials |
+| While transfers are slow, no task is split, and few are cut for a small run | Each piece fetches its row group again |
+
+Each row below adds to the one above. `bench/run limits saturated backend connections`: 200 bundles, or 100 to 150 for the last, on 10 workers of 3 slots.
+**One run each of an unoptimised build, at a load of 80 to 250,** and the last two rows on eight cores with priority. Every bundle of every table was right.
+
+| Step | Saturated: s; small run's median, worst | One slow backend: s; the same | Slow connections: s for 100 bundles; read, of what is needed |
+|---|--:|--:|--:|
+| The baseline, which lost | 63; 3.5, 16 | 64; 2.2, 32 | 87; 1.0 |
+| Trials, with the queue taken from small transfers alone | 63; 8.6, 16 | 80; 3.9, 68 | 33; 4.8 |
+| Small transfers only veto, one window, no splits while slow | 67; 4.4, 11 | 75; 3.5, 33 | 33; 2.0 |
+| Slack for a rate that scatters | 63; 8.8, 24 | | 25; 4.2 |
+| A shorter queue in place of that slack, and few cuts for small runs | 61; 4.6, 6.2 | 56; 2.9, 48 | 16; 1.6 |
+
+The last two times of slow connections are two thirds of those for 150 bundles. Their extra reads came of the small runs, one a second, which each had 15 tasks cut.
+
+## Where it stands
+
+| Measure | Target | Measured |
+|---|--:|--:|
+| Useful bytes, of the store's ceiling | 90% | 98% |
+| A small run on a saturated store | 5 s | **Missed.** Median 4.6 s and worst 6.2 cold; 3.0 and 15 warm |
+| One backend of 16 ten times slower, of the time that the bytes which it carried need | 1.5 | 1.0. Small runs took up to 48 s |
+| Source bytes from the store on a second dozen | 10% | **Missed.** 14% |
+| A tenth of the workers and both leaders frozen, of 31 calm seconds | 1.25 | 1.21 |
+| Half of the workers killed after a third of the time | 1.67 by their slots | 1.64 |
+| Half a fleet that doubles then | 1.17 by their slots | 1.02 |
+| One worker of four runs a fiftieth of the time, on bundles of 85 MB | | 0.96, since the calm run ended on one slot |
+| A fix beside three users' reruns, which takes 8.6 s alone | | 34 s, and 13 s at weight 20 |
+
+From the fifth row on, slots are the limit: each connection carries 1 MB/s, or 3 for the large bundles. That showed `wanted_slots` asking for no more workers
+though more were faster, since their tasks waited for the store. It now leaves out only what a window holds back.
+
+**What stands in the way.**
+
+- *A small run's worst wait.* A run starts on every slot with its largest bundles, before any delay is known, and that queue takes 10 to 40 s to drain. A slow start
+  would end it, and cost every run on a sound store its first seconds.
+- *One slow backend.* Two thirds of its bytes are uploads, which another key would take elsewhere. Racing a late upload under the next key was not built.
+- *The second dozen.* A free worker takes a bundle whose home is busy. With 3 slots a worker that is common: earlier runs fetched 6 to 32% again.
+- *A large bundle behind slow connections* is not split, though that would gain: one slot worked alone for 14 s of 35.
+- Inspections are outside the budget.

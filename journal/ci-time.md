@@ -42,7 +42,8 @@ Half of a short test's writes are the probes with which nodes try their store. T
 in that queue, where `nice` gives no lead.
 
 No test can see a sync, since a killed process leaves its pages with the kernel. So a test build of the stand-in skips them when nextest asks.
-The test that [traces the syncs](store-stand-in.md#testing-the-syncs-86a43f5) keeps them. One run each, at a load of 65 to 95:
+The test that [traces the syncs](store-stand-in.md#testing-the-syncs-86a43f5) keeps them. One run each, at a load of 65 to 95.
+The black box's first run also had a smaller share of the CPU, so not all of its gain is the disk's.
 
 | | With syncs | Without |
 |---|--:|--:|

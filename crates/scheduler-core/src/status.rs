@@ -49,10 +49,14 @@ impl Scheduler {
         self.fleet.statuses()
     }
 
-    /// The work that more workers would take. What waits for the catalog or the store is left out.
+    /// The work that more workers would take. What waits for the catalog or a full store is left out.
     pub fn waiting_tasks(&self, now: Now) -> u64 {
+        let store_bears_more =
+            self.store_window_bytes().is_none() && !self.catalog.quota.is_limited(now.tick);
         let of_run = |run: &Run| match self.waiting_for(now.tick, run) {
             Some(WaitingFor::Slots) => self.scans.needed_by(run),
+            // Its tasks wait for the store, but more of them would wait no longer.
+            Some(WaitingFor::Store) if store_bears_more => self.scans.needed_by(run),
             Some(WaitingFor::Admission)
                 if run.function().is_some() && !self.catalog.quota.is_limited(now.tick) =>
             {

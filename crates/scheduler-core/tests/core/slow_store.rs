@@ -123,6 +123,8 @@ fn a_store_whose_connections_are_each_slow_gets_every_slot() {
             assert!(under_way(&world, &bundles) >= 60, "{run}: {}", under_way(&world, &bundles));
             world.pass(100);
         }
+        assert_eq!(world.status(run).waiting_for, Some(WaitingFor::Store));
+        assert!(world.scheduler.waiting_tasks(world.clock()) > 100, "more workers would help");
         world.finish(run);
     }
 }
