@@ -35,8 +35,19 @@ def generate(args: argparse.Namespace) -> None:
 
 
 def check(args: argparse.Namespace) -> None:
-    """FOLDER/NAME/BLOCK holds the files of a table's bundle. Prints the rows of each."""
-    for place, expected in json.loads((args.folder / "answers.json").read_text()).items():
+    """FOLDER/NAME/BLOCK holds the files of a table's bundle. NAME may end in `__` and any word.
+
+    Prints the rows of each.
+    """
+    answers = json.loads((args.folder / "answers.json").read_text())
+    tables = [it.name for it in args.folder.iterdir() if it.is_dir()]
+    places = {
+        f"{table}/{place.split('/')[1]}": expected
+        for table in tables
+        for place, expected in answers.items()
+        if place.split("/")[0] == table.partition("__")[0]
+    }
+    for place, expected in places.items():
         files = list((args.folder / place).glob("*.parquet"))
         found = sets.digest(pl.scan_parquet(files, hive_partitioning=False)) if files else (0, 0)
         if list(found) != expected:

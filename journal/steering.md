@@ -30,3 +30,7 @@ That only trades a good peer now and then, at the cost of a connection. A proces
 A name with one address has one client, as before.
 
 It does nothing for the bytes that a slow machine holds itself.
+
+## Result
+
+On [800 slots](where-the-time-goes.md#at-full-size), the two slowest of 184 store machines received 41 MB/s, of which 39 went to their own disks. The mean was 110. No run without steering was timed on those machines.

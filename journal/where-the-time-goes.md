@@ -76,3 +76,90 @@ The first runs, which are not timed above, showed two more things:
 - That model joined the shared scan late, and so read its sources again at the end.
 
 Importing the tables in place took 224 s.
+
+## At full size
+
+One run of b5d64c52 with a draft of the new window (013a0b1f): twelve reruns of 42,000 bundles on 800 slots. There were 66 workers of 8 cores, and MinIO without parity on 184 machines of 4.
+Each worker had 12 or 13 slots, since they mostly wait. The caches were cold, and `catalog.filters` was off.
+
+**The bundles are smaller than the brief's.** The chain has 47 MB a bundle, and about 64 bundles are 40 times that. But the traces' import and one model's check of hashes did not end in the time that the
+machines were lent for. So nine of the mixed models ran, and three of them twice, on 25 MB a bundle. They read 1,148 GB and wrote 1,379 GB, or 27 billion rows.
+At least 491,580 of the 504,000 bundles were compared with Polars' answers, and none was wrong. The other checkers were stopped after 170 s, and their counts lost.
+
+**It took 247 s, and the limit is 173 s.** That is the catalog's: 504,000 jobs, at 350 requests a minute and 500 jobs in each. The store moved 22 GB/s while every slot was busy, at which the bytes need 115 s.
+curl's ceiling was not measured, since its probe ran out of time. The slots' 16,000 CPU seconds need 30 s.
+
+| Phase, s | Half | 90% | Last |
+| --- | --: | --: | --: |
+| Workers read | 223 | 226 | 242 |
+| Workers compute | 221 | 224 | 240 |
+| Workers upload | 218 | 221 | 233 |
+| Runs return | 232 | 243 | 247 |
+| Bundles are settled | 112 | 190 | 247 |
+
+| Request, s | Count | Typical | Slowest 1% |
+| --- | --: | --: | --: |
+| Listing the runs | 223 | 0.38 | 2.99 |
+| Uploading 1 MiB with curl | 344 | 0.09 | 1.53 |
+| A small run | 11 | 6.86 | 87.34 |
+
+Until 90% of the bundles were settled, at 190.1 s:
+
+| Slots | Share |
+| --- | --: |
+| Computing | 7% |
+| Waiting for a core | 1% |
+| Waiting for the store | 52% |
+| Without a task | 40% |
+
+| Runs wait for | Share |
+| --- | --: |
+| store | 46% |
+| slots | 0% |
+| store_throttling | 1% |
+| catalog | 53% |
+
+| Cores | Busy | On disk | Stolen | Idle | Busiest | GB/s in | Out | Disk read | Written | Programs |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 2 catalog | 26% | 0% | 5% | 69% | 56% | 0.01 | 0.01 | 0.00 | 0.00 | catalog 20%, mesh0d 3%, process_api 2% |
+| 1 client | 5% | 0% | 2% | 95% | 6% | 0.00 | 0.00 | 0.00 | 0.00 | process_api 1%, kernel 1%, mesh0d 1% |
+| 2 scheduler | 23% | 0% | 5% | 72% | 52% | 0.00 | 0.01 | 0.00 | 0.00 | scheduler 12%, process_api 5%, mesh0d 4% |
+| 1 state | 47% | 2% | 3% | 49% | 50% | 0.00 | 0.01 | 0.00 | 0.01 | store 22%, mesh0d 11%, process_api 7% |
+| 184 store | 33% | 1% | 10% | 56% | 79% | 20.33 | 17.90 | 1.54 | 7.13 | minio 12%, process_api 9%, mesh0d 8% |
+| 66 worker | 25% | 0% | 10% | 66% | 70% | 4.22 | 7.34 | 0.00 | 3.80 | slot 14%, process_api 4%, mesh0d 3% |
+
+| Worker | Done, s | Read, GB | CPU s | Stolen s |
+| --- | --: | --: | --: | --: |
+| Last | 240 | 10 | 265 | 1052 |
+| Last but 1 | 229 | 13 | 282 | 474 |
+| Last but 2 | 226 | 20 | 249 | 200 |
+| Median | 221 | 18 | 243 | 128 |
+
+**Up to 90%, the catalog's limit sets the pace.** The backlog fills in 30 s, and from then on slots wait for it by turns. 90% took 190 s, against the limit's 156. Two dips to 3 requests a second, at 40 s and 150 s,
+cost about 10 s, and were not traced. [Steering](steering.md) worked: the two slowest store machines received 41 MB/s, which is what their own disks wrote, against a mean of 110.
+
+**The tail of 57 s is the hot bundles.** From 190 s to 225 s workers read over 300 GB for about a hundred bundles.
+
+1. The hot bundles went first, as they should. Nearly every one outgrew its slot's 512 MiB within seconds, with twelve writers beside a slow store: 65 slots were killed.
+2. Their jobs were tried again in quarters, so each was read at least four times.
+3. Bundles that the most runs can read together went first, so those quarters waited for the very end.
+
+The third is mended: a bundle of eight times the usual cost now goes first, however few runs need it. That has a test, but has not run on real machines.
+The last 15 s were one worker that lost 53% of its CPU time, and the tables' metadata.
+
+**Wrong guess:** that the hot bundles had started early, and were not split because of the backlog. At second 150 only two slots were busy.
+
+The first small run took 87 s, and the others 2 to 12 s. That was not traced.
+
+## What stands in the way
+
+| | Measured |
+|---|---|
+| A shared task of a hot bundle outgrows its slot | 65 slots killed, and those bundles read four times or more |
+| Some check of an import without `log_index` runs on one worker | Logs and transactions took 255 s. The traces had not ended after 830 s |
+| An inspection has no backup | On one slow worker, an inspection had used 4 CPU seconds after 409 s |
+| The first submit of a join by hash alone indexes both tables | Not ended after 500 s, for 13 billion rows |
+| Inspections are outside the window | Beside that check, three first runs did an eighth of their bundles in 70 s, and the rest in 50 s |
+| Uploads wait for a slow holder, though another key would go elsewhere | The slowest 1% of uploads of 1 MiB took 17 times the typical one |
+
+The second question has only half an answer. 104 slots moved 1.0 GB/s without steering, on 20 store machines. 800 moved 22 GB/s with it, on 184, until the catalog held them back.

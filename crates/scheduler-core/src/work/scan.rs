@@ -44,6 +44,10 @@ impl Needs {
 /// Only bundles that cost less than this come fast enough to load the catalog.
 const LIGHT: u64 = 1 << 20;
 
+/// A bundle that costs this many times the one that most runs need goes before it, however few would read it.
+/// Otherwise it would be the tail of their runs.
+const HOT: u64 = 8;
+
 /// With this many bundles, a scan ends on its lightest whatever the order of the others.
 const MANY_BUNDLES: u64 = 8192;
 
@@ -151,8 +155,11 @@ impl Scan {
         let heads = own.filter_map(|(readers, queue)| {
             Some((*readers, *if cheapest { queue.last() } else { queue.first() }?))
         });
-        let (readers, (_, bundle)) =
-            heads.min_by_key(|(readers, head)| (Reverse(readers.count_ones()), *head))?;
+        let widest =
+            heads.clone().min_by_key(|(readers, head)| (Reverse(readers.count_ones()), *head))?;
+        let (_, (Reverse(usual), _)) = widest;
+        let hot = heads.filter(|(_, (cost, _))| !cheapest && cost.0 / HOT > usual);
+        let (readers, (_, bundle)) = hot.min_by_key(|(_, head)| *head).unwrap_or(widest);
         Some((bundle, seats_in(readers)))
     }
 }

@@ -1,6 +1,7 @@
 //! The end of a run, when some bundles are hot and some machines slow.
 
 use itertools::Itertools;
+use rebundle_model::worker_link::Ending;
 use rebundle_scheduler_core::{Config, Rare};
 
 use crate::harness::scenes::{skewed_dozen, tail, uneven};
@@ -13,6 +14,21 @@ fn the_last_bundles_take_no_longer_than_their_share_even_with_a_slow_machine() {
     let (ms, last_part) = tail(true, 1);
     // Ten machines do the work of eleven.
     assert!(last_part < 0.1 && ms < healthy_ms * 115 / 100, "{last_part}, {ms}, {healthy_ms}");
+}
+
+#[test]
+fn a_hot_bundle_that_outgrew_its_shared_task_is_not_left_for_the_end() {
+    let mut rows = vec![1000; 60];
+    rows[7] = 40_000;
+    let mut world = World::new(Config::default(), 0, 0, rows);
+    let runs = ["a", "b", "c"];
+    runs.into_iter().for_each(|run| _ = world.submit(Ask::new(run)));
+    world.functions.fate =
+        Box::new(|job, shared| (shared && job.bundle.0 == 7).then_some(Ending::Unshared));
+    world.add_worker(1);
+    runs.into_iter().for_each(|run| _ = world.finish(run));
+    let last = world.leases.iter().rposition(|(_, task)| task.bundle.0 == 7).unwrap();
+    assert!(world.count(Rare::JobUnshared) >= 3 && last < world.leases.len() / 2, "{last}");
 }
 
 #[test]
