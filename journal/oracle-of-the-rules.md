@@ -65,6 +65,20 @@ The first full batch, from seed 130,000,000 on c8d73a50, had 53 violations. Six 
 | 3297, 4553, 20072, 10073, 13025 | Refusals after an overlapping append, of a sparse import or inside an earlier overlap | Open, among the known issues. Each has a hint that lifts it |
 | 23285 | One dataset is declared to replace another. The product compares their counts, and the judge cannot | Open in the judge |
 
+A second batch, from 131,000,000, had those fixes, and was stopped after about 24,000 seeds. It had 18 violations, of which five were lost rows.
+
+| Seeds, less 131,000,000 | Finding | State |
+|---|---|---|
+| 3995 | **A loss.** One arm of a union was unsure of blocks in which the other had rows. Once it ended before them, a rerun cut both, since the table counted as unsure there too | Fixed. A table has the blocks that its files have rows in |
+| 10868 | **A loss.** A table moved to a stale copy, whose missing rows were excused as retracted | Fixed. That excuses only a source which the bundle had followed |
+| 11454 | **A loss.** Shards without a row in some bundle were complete there, since nothing was left to vouch for | Fixed |
+| 13645 | **A loss.** The recorded imports and the present ones each showed a second export, and each excused the other's | Fixed |
+| 22811 | **A loss.** An update was cut to the end of a source, in blocks that the table was unsure of | It holds since the fix for 3995 |
+| 480, 7217; 996, 2080, 4184, 23437; 10495 | Refusals after overlapping appends, and a resumed run with a lost file | Open, among the known issues. Only the first of each kind was read |
+| 3724 and five more | An append of retracted files is refused, as rule 2 says. The judge called it plain | The judge knows that now |
+
+So 30,000 histories have not yet held on one build. Each batch has found a new kind of loss in about 6,000 seeds.
+
 ## Two excuses, checked
 
 | Excuse | Finding | Now |

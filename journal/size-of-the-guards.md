@@ -19,7 +19,7 @@ Every file was read for logic that is written twice. Nothing was moved elsewhere
 | `Demand` | Two optional reasons to compare a bundle, of which only one ever counted |
 | `Cache` and `sets.rs` | Nine memos, and a score of folds over sets |
 
-That took out about 630 lines, with no change to any test. The repairs of five losses then added about 120.
+That took out about 630 lines, with no change to any test. The repairs of losses had added about 120 again when this table was counted.
 
 | Lines | 0.7.0 | Before | After |
 |---|--:|--:|--:|
