@@ -64,3 +64,19 @@ The fence and the seat of a plain apply only ever raise a number, and users' own
 
 A switch that is outdated begins again, so its attempts are numbered. The guards that read rows now hand their objection to the loop, which answers from its record first.
 An apply that is cancelled still waits for the answer to its placing.
+
+## The time of a switch
+
+The aim is 2 s for the switch of 100 tables of 144,000 bundles. The commit reads no bundle: with 100 tables of 100 bundles, no other user's change waited over 0.17 s for the catalog.
+The whole command takes longer, since its guards first look up every file, and for a publish have workers read each.
+
+They listed those files by making a record for every bundle, empty ones too, and took memory credit for all. A scan can now pass over the cells that name no file. It was measured with 16 tables guarded
+at once in the place of 4, which cannot matter in the first row, with `bench/run projects --cases switch`, in test builds on 8 busy cores:
+
+| Tables, and the bundles and files of each | Publish before | After | Restore before | After |
+|---|---|---|---|---|
+| 4, of 144,000 and 10 | 1.07 s, 1.08 s | 0.31 s, 0.25 s | 0.31 s, 0.24 s | 0.16 s, 0.16 s |
+| 100, of 100 and 100 | 3.60 s, 3.54 s | 3.65 s, 3.38 s | 1.16 s, 1.13 s | 1.06 s, 1.38 s |
+
+So more tables at once gain nothing on a near store, and it stays at 4. 100 tables of 144,000 bundles were not run, since building them twice takes about half an hour. By these figures the whole command
+misses 2 s there. What stands in the way is the 0.35 ms for each file, while refreshes of those tables wait. Checking the files before the hold begins, and then only the new ones, would shorten that wait.

@@ -30,6 +30,18 @@ pub async fn credit(shared: &Shared, user: &UserName, name: &TableName) -> Resul
     credit_with(shared, user, name, 0).await
 }
 
+/// Likewise, for a read that passes over the bundles without files.
+pub async fn credit_for_files(
+    shared: &Shared,
+    user: &UserName,
+    name: &TableName,
+) -> Result<Credit> {
+    let name = name.clone();
+    let table = crate::stored::read(&shared.state, move |it| read::find_table(it, &name)).await?;
+    let files = table.map_or(0, |it| it.totals.files);
+    shared.node.answers().credit(user, files.saturating_mul(BYTES_PER_FILE)).await
+}
+
 /// With room for so many bytes more. Two credits of one user could wait for each other.
 pub async fn credit_with(
     shared: &Shared,

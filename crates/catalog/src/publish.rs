@@ -5,7 +5,6 @@ pub mod checks;
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{Result, Sighting, read, refuse_if_written, restore};
-use rebundle_model::api::tables::{TableContent, TableFiles};
 use rebundle_model::inspection::{CheckFiles, Condition};
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::job::DataFile;
@@ -37,7 +36,7 @@ pub async fn refuse_to_replace(
     upgrade::wait_for_name(shared, table).await?;
     upgrade::wait_for_name(shared, name).await?;
     let changes = chains::refuse_to_publish(shared, table, name, allow_other_chain).await?;
-    let _credit = listings::credit(shared, user, table).await?;
+    let _credit = listings::credit_for_files(shared, user, table).await?;
     refuse_if_damaged(shared, Asker::User(user.clone()), table, name).await?;
     if !allow_shrink {
         erasure::refuse_to_publish(shared, Asker::User(user.clone()), table, name, changes).await?;
@@ -62,17 +61,13 @@ async fn refuse_if_damaged(
     }
     let (subject, name) = (table.clone(), name.clone());
     let found = shared.read(move |records| {
-        Ok((read::files(records, &subject)?, read::find_table(records, &name)?.is_some()))
+        // Without one, the edit is refused, and says why.
+        let held = chains::target(records, &subject)?
+            .map(|it| read::partitions_with_files(records, &it, it.version, read::EVERY_BUNDLE));
+        Ok((held.transpose()?.unwrap_or_default(), read::find_table(records, &name)?.is_some()))
     });
-    let (partitions, is_read) = match found.await {
-        Ok((TableFiles { content: TableContent::Target(partitions), .. }, replaces)) => {
-            (partitions, replaces)
-        }
-        Err(problem) if problem.kind == ProblemKind::Unavailable => return Err(problem),
-        // The edit is refused, and says why.
-        Ok(_) | Err(_) => return Ok(()),
-    };
-    let files: Vec<_> = partitions.into_iter().flat_map(|partition| partition.files).collect();
+    let (held, is_read) = found.await?;
+    let files = held.into_iter().filter_map(|it| it.content).flat_map(|it| it.files).collect();
     check(shared, asker, table, files, is_read).await
 }
 

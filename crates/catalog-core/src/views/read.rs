@@ -20,6 +20,7 @@ use crate::guards::checks;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::{coverage, stale};
 use crate::state::marks::Input;
+use crate::state::paged::Cells;
 use crate::state::records::{
     Content, FinishedRun, Held, Jobs, Run, Standing, Step, StepKind, Table, TableKind,
 };
@@ -158,7 +159,7 @@ pub fn partitions(
     version: TableVersion,
     bundles: Range<BundleId>,
 ) -> Result<Vec<Held>> {
-    partitions_where(records, table, version, bundles, |_| true)
+    partitions_where(records, table, version, bundles, Cells::All)
 }
 
 /// Those of them that have files.
@@ -168,7 +169,7 @@ pub fn partitions_with_files(
     version: TableVersion,
     bundles: Range<BundleId>,
 ) -> Result<Vec<Held>> {
-    partitions_where(records, table, version, bundles, |it| !it.files.is_empty())
+    partitions_where(records, table, version, bundles, Cells::WithFiles)
 }
 
 fn partitions_where(
@@ -176,8 +177,9 @@ fn partitions_where(
     table: &Table,
     version: TableVersion,
     bundles: Range<BundleId>,
-    is_wanted: fn(&Content) -> bool,
+    cells: Cells,
 ) -> Result<Vec<Held>> {
+    let is_wanted = |it: &Content| cells == Cells::All || !it.files.is_empty();
     let (mut found, mut swapped) = (Vec::new(), BTreeSet::new());
     let mut take = |held: Option<Held>| {
         found.extend(held.filter(|it| it.content.as_ref().is_some_and(is_wanted)))
@@ -187,7 +189,7 @@ fn partitions_where(
             take(replaced);
         }
     })?;
-    keys::partitions(table.id, bundles).for_each(records, |held| {
+    keys::partitions(table.id, bundles).for_each_of(cells, records, |held| {
         take(Some(held).filter(|it| !swapped.contains(&it.job.bundle)))
     })?;
     found.sort_by_key(|held| held.job.bundle);

@@ -11,7 +11,7 @@ use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::{BundleId, JobId, RunId};
 
 use super::shelf::{Found, MOST_LOOKED_UP};
-use super::{OpenPages, Paged, SCANNED_PER_LOOKUP, Slot};
+use super::{Cells, OpenPages, Paged, SCANNED_PER_LOOKUP, Slot};
 use crate::state::keys;
 use crate::state::records::Jobs;
 use crate::{Records, Result};
@@ -77,7 +77,10 @@ pub(super) fn all_whole<T: Paged, R: Records + ?Sized>(
             && last.0 - first.0 < bundles.len() as u64 * SCANNED_PER_LOOKUP
         {
             let mut range = keys::jobs_in(run, *first..BundleId(last.0 + 1));
-            let all = pages.jobs.scan(records, &mut range, usize::MAX, usize::MAX)?.into_iter();
+            let all = pages
+                .jobs
+                .scan(records, &mut range, Cells::All, (usize::MAX, usize::MAX))?
+                .into_iter();
             scanned.extend(all.map(|it| ((run.clone(), it.record.bundle), it.record)));
         } else {
             sparse.extend(bundles.iter().map(|it| keys::jobs(run, *it)));

@@ -59,6 +59,14 @@ pub trait Paged: Stored + Clone + PartialEq {
     fn fill(&mut self, _: Loan) {}
 }
 
+/// Which records a scan is to make.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cells {
+    All,
+    /// It may pass over those that name no file, which costs next to nothing.
+    WithFiles,
+}
+
 /// Where one record is.
 #[derive(Clone)]
 pub struct Slot<T: Paged> {
@@ -159,17 +167,35 @@ impl<T: Paged> Slots<T> {
         limit: usize,
         own_limit: usize,
     ) -> Result<Vec<T>> {
+        self.take_first_of(Cells::All, records, (limit, own_limit))
+    }
+
+    fn take_first_of<R: Records + ?Sized>(
+        &mut self,
+        cells: Cells,
+        records: &R,
+        limits: (usize, usize),
+    ) -> Result<Vec<T>> {
         with_pages(records, |pages| {
-            let found = T::shelf(pages).scan(records, self, limit, own_limit)?;
+            let found = T::shelf(pages).scan(records, self, cells, limits)?;
             loans::all_whole(pages, records, found)
         })
     }
 
     /// In order, with only a few in memory at once.
-    pub fn for_each(mut self, records: &dyn Records, mut visit: impl FnMut(T)) -> Result<()> {
+    pub fn for_each(self, records: &dyn Records, visit: impl FnMut(T)) -> Result<()> {
+        self.for_each_of(Cells::All, records, visit)
+    }
+
+    pub fn for_each_of(
+        mut self,
+        cells: Cells,
+        records: &dyn Records,
+        mut visit: impl FnMut(T),
+    ) -> Result<()> {
         let at_once = lowered(RECORDS_AT_ONCE);
         loop {
-            let batch = self.take_first(records, at_once, at_once)?;
+            let batch = self.take_first_of(cells, records, (at_once, at_once))?;
             let is_last = batch.len() < at_once;
             batch.into_iter().for_each(&mut visit);
             if is_last {

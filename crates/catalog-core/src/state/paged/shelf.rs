@@ -10,7 +10,7 @@ use rebundle_model::state::Change;
 use rebundle_model::{JobId, Problem};
 
 use super::page::{Entry, Page};
-use super::{PageId, Paged, Slot, Slots, own_key, page_key};
+use super::{Cells, PageId, Paged, Slot, Slots, own_key, page_key};
 use crate::state::records::{Held, Jobs, Step};
 use crate::state::remakes::LastRemakes;
 use crate::state::store::Typed;
@@ -182,8 +182,8 @@ impl<T: Paged> Shelf<T> {
         &self,
         records: &R,
         Slots { owner, places }: &mut Slots<T>,
-        limit: usize,
-        own_limit: usize,
+        cells: Cells,
+        (limit, own_limit): (usize, usize),
     ) -> Result<Vec<Found<T>>> {
         let (size, mut found, mut own) = (page_size(), Vec::new(), Vec::new());
         let mut left = places.start / size..places.end.div_ceil(size);
@@ -196,7 +196,11 @@ impl<T: Paged> Shelf<T> {
                         break 'pages;
                     }
                     places.start = place + 1;
-                    reads += usize::from(page.is_own(place) || page.is_bare(place));
+                    if page.is_own(place) || page.is_bare(place) {
+                        reads += 1;
+                    } else if cells == Cells::WithFiles {
+                        continue;
+                    }
                     match page.get(place) {
                         Entry::Absent => {}
                         Entry::Light(record) => found.push(Some(record)),
