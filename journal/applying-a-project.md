@@ -41,3 +41,21 @@ The model is compared with the stored function of each run that a bundle's recip
 
 The guards that need rows, such as those on gaps and on replacing a bundle, are tried only for models that read nothing but imports. Below those, a stale input
 would make them refuse what the apply is about to mend. They judge each model at its turn.
+
+## Times
+
+`bench/run projects`, on 8 cores of a very busy machine, with the stand-in store.
+
+A project of 1,000 models with nothing to do answers in 1.8 to 2.0 s in a release build, and the aim is 5 s. Its first apply took 37 s, which has not been profiled.
+
+100 changed models of 100 bundles should take no longer than 100 submits at once. In a release build they took 3.0 to 3.6 s against 2.5 to 2.8 s. The check of the whole project
+took 0.6 to 0.9 s, and each model was then checked again for its submit, which spread the starts over 0.5 s more. The first 128 models that read only imports now go by the
+first check, as a submit does that was slow to arrive.
+
+| Test build, two rounds each | Submits | Apply | Ratio |
+|---|---|---|---|
+| Checked twice | 2.87 s, 3.12 s | 4.03 s, 4.60 s | 1.40, 1.47 |
+| Checked once | 3.87 s, 3.63 s | 4.39 s, 4.36 s | 1.13, 1.20 |
+
+The machine was busier in the second row, and the builds differ in more than this, so only the ratios say something. The aim is still missed. No run may start before every model has passed,
+whereas plain submits compute while the others are checked, and one user has three checks at a time.

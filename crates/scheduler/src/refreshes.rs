@@ -65,6 +65,8 @@ struct Machine {
     misses: parking_lot::Mutex<BTreeMap<RunId, u32>>,
     /// The last one of each model's run.
     refusals: parking_lot::Mutex<BTreeMap<RunId, Problem>>,
+    /// Those that its acceptance has left, until their models are run.
+    rehearsals: parking_lot::Mutex<applies::Rehearsals>,
     listener: Listener,
 }
 
@@ -304,6 +306,10 @@ impl Refreshes {
     }
 
     fn drive(self: &Arc<Self>, refresh: Refresh) {
+        self.drive_with(refresh, Default::default());
+    }
+
+    fn drive_with(self: &Arc<Self>, refresh: Refresh, rehearsals: applies::Rehearsals) {
         let (all, id) = (self.clone(), refresh.status().run.clone());
         let held = refresh.switching().map(|it| self.submitter.hold(&it.held));
         let machine = Machine {
@@ -311,6 +317,7 @@ impl Refreshes {
             changing: Mutex::new(()),
             misses: Default::default(),
             refusals: Default::default(),
+            rehearsals: rehearsals.into(),
             listener: self.verdicts.listen(),
         };
         let machine = Arc::new(machine);

@@ -18,7 +18,9 @@ use tokio::time::sleep;
 
 use super::{Machine, ROUND, Refreshes, SUBMITS_AT_ONCE, name_the_command};
 use crate::BindChecks;
-use crate::submit::Started;
+use crate::submit::{Rehearsal, Started};
+
+pub(super) type Rehearsals = std::collections::BTreeMap<TableName, Rehearsal>;
 
 impl Refreshes {
     /// Returns once it has its place in the order. Not to be dropped half way.
@@ -38,13 +40,14 @@ impl Refreshes {
             submitter.require_places(&places).await?;
             let may_write = |it: &_| question.may_write(it);
             let survey = submitter.survey(user, &request, &may_write, bind_checks);
-            let (models, functions) = survey.await?.models();
+            let survey = survey.await?;
+            let (models, functions) = survey.models();
             bearer.caller().await?;
             (question.request.allow_shrink, question.stage) = (request.allow_shrink, request.stage);
             let (seq, is_placed, switching) = (*seq, false, None);
             let project =
                 Project { fingerprint, seq, places: places.models, models, is_placed, switching };
-            self.record(&places, question, project, functions).await?;
+            self.record(&places, question, project, (functions, survey.rehearsals)).await?;
         }
         if let Some(mut changes) = self.machine(id).map(|it| it.durable.subscribe()) {
             drop(changes.wait_for(|it| !it.is_unplaced()).await);
@@ -58,7 +61,7 @@ impl Refreshes {
         places: &Places,
         mut question: PlanQuestion,
         project: Project,
-        functions: Vec<FunctionRun>,
+        (functions, rehearsals): (Vec<FunctionRun>, Rehearsals),
     ) -> Result<(), Problem> {
         let Places { apply: id, user, seq, .. } = places;
         let _accepting = self.accepting.take(id).await;
@@ -68,7 +71,7 @@ impl Refreshes {
         let functions = functions.iter().map(|it| project::save_function(id, it));
         self.state.commit(functions.chain(refresh.save()).collect()).await?;
         tracing::info!(run = %id, %user, "accepted an apply");
-        self.drive(refresh);
+        self.drive_with(refresh, rehearsals);
         Ok(())
     }
 
@@ -144,7 +147,8 @@ impl Refreshes {
                 let stored = self.state.get(&key).await?.unwrap_or_default();
                 let request: FunctionRun = serde_json::from_slice(&stored)
                     .map_err(|error| self.state.undecodable(format!("{key}: {error}")))?;
-                self.submitter.start_model(&seating, &request).await
+                let rehearsal = machine.rehearsals.lock().remove(&seating.table);
+                self.submitter.start_model(&seating, &request, rehearsal).await
             };
             let outcome = start.await.map_err(|it| machine.judge_model(&seating, it));
             Some((seating.run, outcome))

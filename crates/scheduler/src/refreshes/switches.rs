@@ -61,8 +61,13 @@ impl Refreshes {
         let switch = Switch { request, user: user.clone(), seq: *seq, apply: stage.apply.clone() };
         submitter.ask_about_stage::<Option<Versions>>("rest", &switch).await?;
         bearer.caller().await?;
-        self.record(&places, question, Project::of_switch(fingerprint, switch, &stage), Vec::new())
-            .await
+        self.record(
+            &places,
+            question,
+            Project::of_switch(fingerprint, switch, &stage),
+            Default::default(),
+        )
+        .await
     }
 
     async fn require_built(&self, Stage { name, apply, .. }: &Stage) -> Result<(), Problem> {

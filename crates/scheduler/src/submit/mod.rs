@@ -43,7 +43,7 @@ use rebundle_scheduler_core::{CheckedRepair, Command, Submission, Submitted};
 pub use self::checker::Checker;
 use self::examine::Examined;
 pub use self::limits::respell;
-pub use self::project::Started;
+pub use self::project::{Rehearsal, Started};
 pub use self::target::Targets;
 use crate::driver::{Core, stopping};
 use crate::listings::Listings;

@@ -22,6 +22,7 @@ use rebundle_scheduler_core::Described;
 use uuid::Uuid;
 
 use super::super::{Submitter, sample, stages, target_columns, until_current, whole};
+use super::Rehearsal;
 use super::drafts::Draft;
 use super::staging::Place;
 use super::unless_passing;
@@ -140,8 +141,21 @@ impl Submitter {
     }
 
     /// The guards, for a model that reads only imports. No other can meet them before its turn.
-    pub(super) async fn rehearse(&self, user: &UserName, run: &FunctionRun) -> Result<(), Problem> {
-        until_current(|| self.examine(user, run, None, now().wall, 0)).await.map(drop)
+    pub(super) async fn rehearse(
+        &self,
+        user: &UserName,
+        run: &FunctionRun,
+    ) -> Result<Rehearsal, Problem> {
+        until_current(|| self.examine_model(user, run)).await
+    }
+
+    pub(super) async fn examine_model(
+        &self,
+        user: &UserName,
+        run: &FunctionRun,
+    ) -> Result<Rehearsal, Problem> {
+        let at = now().wall;
+        Ok(Rehearsal { at, examined: self.examine(user, run, None, at, 0).await? })
     }
 
     /// Its check, and its block column. None for a Python function whose columns only rows can show.

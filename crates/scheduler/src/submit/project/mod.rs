@@ -19,12 +19,12 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rebundle_model::api::apply::{ApplyRequest, Fault, MAX_MODELS, ModelChange};
 use rebundle_model::api::runs::FunctionRun;
 use rebundle_model::project::{Later, Places, Placing, Seat, Seating, Standing};
-use rebundle_model::{Problem, ProblemKind, StageName, TableName, UserName};
+use rebundle_model::{Problem, ProblemKind, StageName, TableName, UnixMillis, UserName};
 use rebundle_node::link::{PLACES_PATH, PLACINGS_PATH, SEATS_PATH, STAGES_PATH, STANDINGS_PATH};
-use rebundle_node::now;
 use rebundle_scheduler_core::refresh::lasts;
 use rebundle_scheduler_core::refresh::project::{Model, Role};
 use rebundle_scheduler_core::{Command, Submission, Submitted};
@@ -35,11 +35,15 @@ use self::drafts::Draft;
 use self::foresight::Future;
 use self::graph::Graph;
 use self::staging::{Place, Staging};
+use super::examine::Examined;
 use super::{Submitter, until_current};
 use crate::BindChecks;
 
 /// A few more than the checker takes of one user.
 const CHECKS_AT_ONCE: usize = 16;
+
+/// As many as can share a scan. Each may hold its sources' lists of files.
+const REHEARSALS_KEPT: usize = 128;
 
 type Standings = BTreeMap<TableName, Standing>;
 
@@ -49,6 +53,13 @@ pub struct Survey {
     standings: Standings,
     stage: Option<StageName>,
     diff: bool,
+    pub rehearsals: BTreeMap<TableName, Rehearsal>,
+}
+
+/// The check of a model's submit. The submit can go by it later, as one does that was slow to arrive.
+pub struct Rehearsal {
+    at: UnixMillis,
+    examined: Examined,
 }
 
 struct Judged {
@@ -164,7 +175,7 @@ impl Submitter {
         let mut futures = BTreeMap::new();
         let known = standings.iter().filter(|it| !faults.files.contains_key(it.0));
         futures.extend(known.map(|(name, it)| (name.clone(), Future::of(it))));
-        let mut models = Vec::new();
+        let (mut models, rehearsals) = (Vec::new(), Mutex::default());
         for level in levels {
             for table in level.iter().filter(|it| !faults.files.contains_key(it)) {
                 staging.iter_mut().for_each(|it| it.pass(table, &graph));
@@ -185,6 +196,7 @@ impl Submitter {
                         user,
                         (draft, inputs),
                         (staging.as_ref(), &standings),
+                        &rehearsals,
                     ));
                 }
             }
@@ -221,6 +233,7 @@ impl Submitter {
             standings,
             stage: request.stage.clone(),
             diff: request.diff,
+            rehearsals: rehearsals.into_inner(),
         })
     }
 
@@ -229,6 +242,7 @@ impl Submitter {
         user: &UserName,
         (draft, inputs): (Draft, Vec<Future>),
         (staging, standings): (Option<&Staging<'_>>, &Standings),
+        rehearsals: &Mutex<BTreeMap<TableName, Rehearsal>>,
     ) -> (Draft, Result<(ModelChange, Future), Problem>) {
         let verdict = async {
             if let Some(staging) = staging {
@@ -238,7 +252,11 @@ impl Submitter {
                 self.judge(user, &draft, standings.get(&draft.run.into), &inputs).await?;
             let is_import = |name| standings.get(name).is_some_and(|it| it.making.is_none());
             if change != ModelChange::Unchanged && draft.inputs.iter().all(is_import) {
-                self.rehearse(user, &draft.run).await?;
+                let rehearsal = self.rehearse(user, &draft.run).await?;
+                let mut kept = rehearsals.lock();
+                if kept.len() < REHEARSALS_KEPT {
+                    kept.insert(draft.run.into.clone(), rehearsal);
+                }
             }
             Ok((change, future))
         };
@@ -296,18 +314,22 @@ impl Submitter {
         &self,
         seating: &Seating,
         request: &FunctionRun,
+        rehearsal: Option<Rehearsal>,
     ) -> Result<Started, Problem> {
         let Seating { run, user, seq, table } = seating;
         let seat = || self.targets.ask::<Seat>(SEATS_PATH, seating);
         if let Seat { later: Some(Later::Decision), has_table } = seat().await? {
             return Ok(Started::Superseded { has_table });
         }
-        let target = Arc::new(table.clone());
+        let (target, rehearsal) = (Arc::new(table.clone()), Mutex::new(rehearsal));
         let submit = || async {
             let applicant = user.clone();
             self.core.query(move |core, _| core.admits(&applicant)).await??;
-            let submitted_at = now().wall;
-            let mut examined = self.examine(user, request, None, submitted_at, 0).await?;
+            let earlier = rehearsal.lock().take();
+            let Rehearsal { at: submitted_at, mut examined } = match earlier {
+                Some(rehearsal) => rehearsal,
+                None => self.examine_model(user, request).await?,
+            };
             let _turn = self.keep_run_unique(user, request, None, &mut examined).await?;
             let (run, user) = (run.clone(), user.clone());
             let work = Submitted::Function(examined.into_run(request.clone()));
