@@ -101,7 +101,7 @@ class Cluster:
     def apply(self, project: StrPath, **options: Unpack[ApplyOptions]) -> Apply:
         """Runs a project's new and changed models, refreshes the others, and returns once done.
 
-        A known `id` attaches to its apply.
+        The `project` is a folder, or dbt's manifest. A known `id` attaches to its apply.
         """
         return cast(Apply, self._call("apply", project, **options))
 

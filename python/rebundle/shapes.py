@@ -186,6 +186,8 @@ class Model(TypedDict):
     added: NotRequired[int]
     removed: NotRequired[int]
     bundles_changed: NotRequired[int]
+    columns_added: NotRequired[list[str]]
+    columns_removed: NotRequired[list[str]]
 
 
 class Apply(TypedDict):

@@ -3,6 +3,7 @@
 mod dbt;
 mod decode;
 mod faults;
+mod http;
 mod order;
 mod stages;
 

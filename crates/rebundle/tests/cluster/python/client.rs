@@ -274,6 +274,7 @@ cluster.publish_stage('pr')
 assert [it['state'] for it in cluster.stages()] == ['published']
 cluster.restore_stage('pr')
 assert cluster.drop_stage('pr')['tables'] == ['a']
+raises(rebundle.Refused, 'hash', cluster.import_table, 'live', 'numbers', follow=True, refresh=True)
 json.dump(['event Paused()'], open('x.json', 'w'))
 assert cluster.decode('x.json', out='p', blocks='blocks')['written'] == ['p/x_evt_paused.sql']";
     passes(&cluster, script);
