@@ -169,3 +169,65 @@ fn a_filter_of_the_very_rows_that_were_read_before_loses_none_to_an_export() {
 fn a_move_after_a_filter_does_not_answer_for_a_table_that_was_made_before_it() {
     assert_holds(102_008_170);
 }
+
+#[test]
+fn an_import_is_complete_at_its_end_beside_one_that_is_unsure_of_later_blocks() {
+    [130_000_144, 130_002_261].into_iter().for_each(assert_holds);
+}
+
+#[test]
+fn a_repair_is_not_cut_short_by_a_later_version_of_its_source() {
+    [130_002_780, 130_008_911].into_iter().for_each(assert_holds);
+}
+
+#[test]
+fn rows_in_blocks_that_one_source_was_unsure_of_are_not_cut_off() {
+    assert_holds(131_003_995);
+}
+
+#[test]
+fn a_move_to_a_stale_table_is_refused_in_retracted_blocks_too() {
+    assert_holds(131_010_868);
+}
+
+#[test]
+fn shards_are_not_complete_in_a_bundle_for_having_no_rows_there() {
+    assert_holds(131_011_454);
+}
+
+#[test]
+fn a_second_export_is_found_whichever_imports_count_as_the_old_ones() {
+    assert_holds(131_013_645);
+}
+
+#[test]
+fn an_overlap_that_adds_nothing_is_refused_for_its_missing_part() {
+    assert_holds(130_015_165);
+}
+
+#[test]
+fn an_import_that_has_given_up_a_bundle_still_has_a_second_export_there() {
+    assert_holds(130_019_287);
+}
+
+#[test]
+fn a_stale_table_does_not_pass_for_one_of_the_import_that_replaces_its_own() {
+    assert_holds(130_012_419);
+}
+
+#[test]
+fn the_judge_knows_of_files_passed_over_bundles_removed_and_moves_after_an_edit() {
+    let seeds = [
+        110_002_091,
+        130_003_043,
+        130_008_892,
+        130_004_337,
+        130_007_548,
+        130_004_888,
+        130_012_719,
+        130_023_426,
+        130_024_887,
+        130_027_019,
+    ];
+    seeds.into_iter().for_each(assert_holds);
+}

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use super::content::{Content, Input, Making};
 use super::declarations::has_way_on;
 use super::losses::Loss;
-use super::{Broken, Bundles, Judge, Verdict, ensure, refuse, rows_of, shrinks};
+use super::{Broken, Bundles, Judge, Table, Verdict, ensure, refuse, rows_of, shrinks};
 use crate::Scene;
 use crate::drivers::{End, Outcome};
 use crate::script::chain::{BUNDLES, Row, blocks_of};
@@ -23,6 +23,8 @@ pub struct Run {
     pub committed: BTreeSet<usize>,
     /// What a function has committed.
     pub written: Bundles,
+    /// The bundles after its own that it has taken from the table.
+    pub removed: BTreeSet<usize>,
     /// It is done, or has failed for good with nothing written.
     pub is_settled: bool,
 }
@@ -94,7 +96,12 @@ impl Judge<'_> {
             // A lookup keeps none of its first source's values.
             let mut valued =
                 inputs.iter().flatten().skip((plan.function.shape == Shape::Lookup).into());
-            let has_it = valued.any(|(_, it)| it.changes.contains(&plan.original));
+            // A function may have read the changed rows, and kept none of them.
+            let first = self.runs[&plan.original].plan().and_then(|it| it.inputs[bundle].as_ref());
+            let is_as_read = |(source, it): &Input| {
+                first.into_iter().flatten().any(|(own, then)| own == source && then.rows == it.rows)
+            };
+            let has_it = valued.any(|it| it.1.changes.contains(&plan.original) && !is_as_read(it));
             let is_twice = has_it && outcome.committed.contains(&bundle);
             ensure!(!is_twice, ChangeAppliedTwice, "bundle {bundle} had the change of {of}");
             self.scenes.count_if(has_it, Scene::SecondApplicationRefused);
@@ -183,7 +190,9 @@ impl Judge<'_> {
                             .last()
                             .is_none_or(|it| it.block < blocks_of(0..bundle).end)
                 });
-            let is_left_out = is_left_out && !is_beyond_an_end && !is_emptied;
+            let is_removed =
+                outcome.bundles.last() < Some(&bundle) && self.is_removed(table, bundle);
+            let is_left_out = is_left_out && !is_beyond_an_end && !is_emptied && !is_removed;
             ensure!(!is_left_out, BundleLeftOut, "{id} is done without bundle {bundle}");
             let swap = made(&bundle).and_then(|(_, new)| self.swap(table, bundle, new));
             let objection = swap.filter(|it| it.must_pass().is_none()).map(|it| it.objection());
@@ -209,6 +218,7 @@ impl Judge<'_> {
                 bundles: outcome.bundles.clone(),
                 committed,
                 written: Bundles::default(),
+                removed: BTreeSet::new(),
                 is_settled: false,
             },
         );
@@ -272,7 +282,11 @@ impl Judge<'_> {
         let after = |rows: &[Row]| rows.last().map_or(0, |it| it.block + 1);
         let lowest = whole.reads.iter().map(|it| after(&it.rows)).min().unwrap_or(0);
         let shown = seen.and_then(|all| all[bundle].as_deref()).map(|it| after(it).max(lowest));
-        let ends = whole.reads.iter().flat_map(|it| [it.tip, after(&it.rows)]);
+        let named = whole
+            .reads
+            .iter()
+            .filter_map(|it| it.files.iter().filter_map(|it| Some(it.named.as_ref()?.end)).max());
+        let ends = whole.reads.iter().flat_map(|it| [it.tip, after(&it.rows)]).chain(named);
         let first = blocks_of(bundle..bundle + 1).start;
         let ends = ends.sorted().rev().chain(shown).map(|it| it.max(first)).dedup();
         let ends = ends.filter(|it| blocks_of(bundle..bundle + 1).contains(it) && !is_seen(whole));
@@ -315,6 +329,9 @@ impl Judge<'_> {
             self.tables[table].bundles[bundle] = new;
             self.tables[table].is_damaged[bundle] = false;
         }
+        if outcome.end == End::Done && !plan.sources.contains(&table) {
+            self.note_removals(id, table);
+        }
         let run = self.runs.get_mut(&id).expect("it was accepted");
         run.committed.extend(&outcome.committed);
         run.is_settled =
@@ -322,5 +339,40 @@ impl Judge<'_> {
         let is_half_done = !run.is_settled && !run.committed.is_empty();
         self.scenes.count_if(is_half_done, Scene::StoppedHalfway);
         Ok(())
+    }
+
+    /// A run that is done may remove its table's later bundles, if all their rows were made from retracted blocks.
+    fn note_removals(&mut self, id: RunNo, table: usize) {
+        for bundle in self.runs[&id].bundles.last().map_or(BUNDLES, |it| it + 1)..BUNDLES {
+            if self.is_removed(table, bundle) {
+                self.tables[table].bundles[bundle] = None;
+                self.runs.get_mut(&id).expect("it was accepted").removed.insert(bundle);
+            }
+        }
+    }
+
+    /// Whether this step has taken all of a bundle's rows, and those were made from retracted blocks.
+    fn is_removed(&self, table: usize, bundle: usize) -> bool {
+        let Table { names, bundles, .. } = &self.tables[table];
+        let seen = names.last().and_then(|it| self.seen.get(it)?[bundle].as_ref());
+        seen.is_some_and(|it| it.is_empty())
+            && bundles[bundle]
+                .as_ref()
+                .is_some_and(|it| !it.rows.is_empty() && self.is_retracted(it))
+    }
+
+    /// Whether a retraction has taken the input of each arm of these rows.
+    fn is_retracted(&self, content: &Content) -> bool {
+        let Some(Making { function, inputs, .. }) = &content.making else {
+            let read = &content.reads[0];
+            let since = &self.tables[read.table].retractions[read.retractions..];
+            return since.iter().any(|from| content.rows.iter().all(|it| it.block >= *from));
+        };
+        let mut each = inputs.iter().map(|it| self.is_retracted(&it.1));
+        if matches!(function.shape, Shape::Union | Shape::Patch) {
+            each.all(|it| it)
+        } else {
+            each.any(|it| it)
+        }
     }
 }

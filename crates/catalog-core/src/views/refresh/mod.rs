@@ -29,7 +29,7 @@ pub(crate) use self::beside::made_beside;
 use self::graph::Graph;
 pub use self::standing::standings;
 use crate::commands::reservations;
-use crate::lineage::history::History;
+use crate::lineage::rows::Rows;
 use crate::lineage::{half_rewritten, stale};
 use crate::state::store::{Typed, at_once};
 use crate::state::{keys, load};
@@ -138,8 +138,8 @@ pub fn survey(records: &dyn Records, mut question: PlanQuestion) -> Result<Vec<S
     let plans = plan_over(records, graph, &question)?.tables.into_iter().zip_eq(sources);
     let surveyed = |(plan, sources): (TablePlan, _)| {
         let stored = load::table(records, &plan.name)?;
-        let history = History::load(records, stored.id)?;
-        let left = half_rewritten::present(records, &stored, &history)?.into_iter();
+        let rows @ Rows { history, .. } = &Rows::present(records, &stored)?;
+        let left = half_rewritten::leftovers(rows)?.into_iter();
         let left = left
             .map(|it| HalfRewritten { run: history.get(it.run).run.clone(), bundles: it.bundles });
         Ok(Surveyed { plan, sources, half_rewritten: left.collect() })

@@ -113,6 +113,50 @@ fn a_rerun_stops_at_the_lowest_end_unless_the_table_has_later_blocks() {
 }
 
 #[test]
+fn a_union_keeps_one_arms_rows_in_blocks_that_the_other_was_unsure_of() {
+    let cluster = Cluster::start("");
+    for (name, start, end) in [("a", 0, 1147), ("a", 2595, 2900), ("b", 0, 2900)] {
+        let rows = format!("select b as block_number, b as {name} from range({start}, {end}) r(b)");
+        crate::imports::write_query(&cluster, &format!("{name}{start}/data"), &rows);
+        cluster.ok(&format!("import {name} {name}{start} --append"));
+    }
+    let union = "select block_number, a as n from a union all select * from b";
+    run(&cluster, "t", union, "--blocks 0:2000").exits(0);
+    cluster.ok("restore a");
+    run(&cluster, "t", union, "").exits(1).says("the input lacks blocks");
+    run(&cluster, "short", "select block_number, a as n from a", "").exits(0);
+    cluster.run("publish short --as t").exits(2);
+    assert_rows(&cluster, "t", &[(0..1147, 0), (0..2000, 0)]);
+}
+
+#[test]
+fn a_publish_shortens_no_arm_of_a_union_of_chains() {
+    let cluster = Cluster::start("");
+    let total =
+        |sql: &str| format!("select n % 2 as odd, count(*) as size from ({sql}) group by 1");
+    grow(&cluster, "base", 0..4000, BASE);
+    grow(&cluster, "eth", 0..1000, ETH);
+    run(&cluster, "early", "select * from eth", "").exits(0);
+    grow(&cluster, "eth", 1000..2500, ETH);
+    grow(&cluster, "eth_txs", 0..2200, ETH);
+    run(&cluster, "t", UNION, "").exits(0);
+    run(&cluster, "sizes", &total(UNION), "").exits(0);
+
+    let joined = UNION.replace("n from eth", "eth.n from eth join eth_txs using (block_number)");
+    run(&cluster, "joined", &joined, "").exits(0);
+    cluster.run("publish joined --as t").exits(2).says("lacks blocks 2200:2500 of `eth`");
+    run(&cluster, "fewer", &total(&UNION.replace("eth", "early")), "").exits(0);
+    cluster.run("publish fewer --as sizes").exits(2).says("has fewer rows of `eth`");
+
+    grow(&cluster, "eth_txs", 2200..2500, ETH);
+    cluster.ok("refresh joined fewer");
+    cluster.ok("publish joined --as t");
+    cluster.ok("publish fewer --as sizes");
+    assert_rows(&cluster, "t", &[(0..2500, ETH), (0..4000, BASE)]);
+    assert_eq!(cluster.ok("query --csv 'select sum(size) as n from sizes'").stdout, "n\n6500\n");
+}
+
+#[test]
 fn a_union_of_chains_follows_each_as_it_grows_or_reorgs_however_it_is_worded() {
     let cluster = Cluster::start("");
     let both = |chain: &str, change: &dyn Fn(&str)| {
