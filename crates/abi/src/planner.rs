@@ -222,8 +222,8 @@ impl Types<'_> {
 
     fn negate(&self, operand: Expr) -> Result<Expr> {
         let ty = operand.get_type(self.0)?;
-        let is_time = matches!(ty, DataType::Interval(_) | DataType::Timestamp(..));
-        if ty.is_null() || is_time || ty.is_numeric() && !ty.is_unsigned_integer() {
+        let is_span = matches!(ty, DataType::Interval(_));
+        if ty.is_null() || is_span || ty.is_numeric() && !ty.is_unsigned_integer() {
             return Ok(Expr::Negative(Box::new(operand)));
         }
         let what = if ty.is_unsigned_integer() { "unsigned" } else { describe(&ty) };
@@ -246,6 +246,14 @@ impl Types<'_> {
             Expr::ScalarFunction(call) if call.name() == "substr" => {
                 if call.args.first().is_some_and(|whole| self.is_bytes(whole)) {
                     call.func = Arc::new(Slice::Substring.function());
+                } else {
+                    // DataFusion takes no unsigned place in text.
+                    let places = call.args.iter_mut().skip(1);
+                    let is_wide =
+                        |ty: &DataType| matches!(ty, DataType::UInt64 | DataType::Decimal128(_, 0));
+                    for place in places.filter(|it| self.is(it, is_wide)) {
+                        *place = cast(std::mem::take(place), DataType::Int64);
+                    }
                 }
             }
             _ => return self.aggregate(expr),

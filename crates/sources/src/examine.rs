@@ -134,7 +134,7 @@ async fn one(
         rows: footer.rows(),
         footer_crc: footer.crc(),
         schema: known::schema_digest(footer.schema()),
-        contents: file.contents().map(|it| it.1 as u8).collect(),
+        contents: file.contents().map(|it| known::code(it.1)).collect(),
         chunk_crcs: file.input.file.origin.chunk_crcs,
         block_column: block_column.clone(),
         stated: footer.block_bounds(block_column),

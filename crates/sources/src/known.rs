@@ -21,10 +21,14 @@ use crate::{File, blocks};
 
 const LOOKUPS_AT_ONCE: usize = 256;
 /// Each at the place of its code.
-const CONTENTS: [Content; 6] = {
-    use Content::{Ambiguous, Bytes, HexText, ShortHex, Unknown, Word};
-    [Unknown, ShortHex, HexText, Bytes, Ambiguous, Word]
+const CONTENTS: [Content; 7] = {
+    use Content::{Ambiguous, Bytes, HexText, Nulls, ShortHex, Unknown, Word};
+    [Unknown, ShortHex, HexText, Bytes, Ambiguous, Word, Nulls]
 };
+
+pub(crate) fn code(content: Content) -> u8 {
+    CONTENTS.iter().position(|it| *it == content).expect("each has a code") as u8
+}
 
 pub(crate) fn schema_digest(schema: &Schema) -> u64 {
     xxh3_64(format!("{:?}", schema.fields()).as_bytes())

@@ -173,8 +173,9 @@ pub async fn check_listing(
         bounds.map_or(Ok(()), |bounds| check_bounds(&file, bounds, &coverage.blocks))?;
         files.push(file);
     }
-    let schemas = files.iter().filter_map(|file| Some((file, file.schema.as_ref()?)));
-    let schemas: Vec<_> = schemas.unique_by(|(_, schema)| schema.fields()).collect();
+    let schemas =
+        files.iter().filter_map(|file| Some((file, file.schema_without_guesses(|_| true)?)));
+    let schemas: Vec<_> = schemas.unique_by(|(_, schema)| schema.fields().clone()).collect();
     if let Some((file, _)) = schemas.iter().find(|(_, schema)| !holds(schema)) {
         return Err(untrue(file, "has a column that is not listed, or not with its type").into());
     }

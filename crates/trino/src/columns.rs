@@ -1,10 +1,13 @@
 //! Reads values from columns of any layout, and writes them in the one that their type has.
 
+use std::borrow::Borrow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, Decimal128Array, Float64Array,
-    Int64Array, ListArray, MapArray, NullArray, StringViewArray, StructArray,
+    Array, ArrayRef, AsArray, BinaryViewArray, BinaryViewBuilder, BooleanArray, Decimal128Array,
+    Float64Array, Int64Array, ListArray, MapArray, NullArray, StringViewArray, StringViewBuilder,
+    StructArray,
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{CastOptions, cast_with_options};
@@ -80,7 +83,7 @@ impl Reader {
         Ok(Self { nulls: column.logical_nulls(), values })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, row: usize) -> Value<'_> {
         if self.nulls.as_ref().is_some_and(|it| it.is_null(row)) {
             return Value::Null;
@@ -93,40 +96,69 @@ impl Reader {
             Values::Texts(it) => Value::Text(it.value(row).into()),
             Values::Bytes(it) => Value::Bytes(it.value(row).into()),
             Values::Lists(offsets, items) => {
-                let places = offsets[row] as usize..offsets[row + 1] as usize;
-                places.map(|at| items.get(at).owned()).collect::<Owned>()
+                items.list(offsets[row] as usize..offsets[row + 1] as usize)
             }
-            Values::Rows(fields) => fields.iter().map(|it| it.get(row).owned()).collect::<Owned>(),
+            Values::Rows(fields) => Self::row(fields, row),
         }
+    }
+
+    fn list(&self, places: Range<usize>) -> Owned {
+        places.map(|at| self.get(at).owned()).collect()
+    }
+
+    fn row(fields: &[Self], row: usize) -> Owned {
+        fields.iter().map(|it| it.get(row).owned()).collect()
     }
 }
 
-pub fn write(values: &[&Value], ty: &DataType) -> Result<ArrayRef> {
+/// Each value is dropped before the next is made, unless they are nested.
+pub fn write<'a>(
+    values: impl ExactSizeIterator<Item = impl Borrow<Value<'a>>>,
+    ty: &DataType,
+) -> Result<ArrayRef> {
+    Ok(match ty {
+        DataType::Null => Arc::new(NullArray::new(values.count())),
+        DataType::Boolean => {
+            let booleans = values.map(|it| it.borrow().present().map(Value::boolean));
+            Arc::new(booleans.collect::<BooleanArray>())
+        }
+        DataType::Decimal128(..) => {
+            let decimals = values.map(|it| it.borrow().present().map(Value::decimal));
+            Arc::new(decimals.collect::<Decimal128Array>().with_data_type(ty.clone()))
+        }
+        DataType::Float32 | DataType::Float64 => {
+            let doubles = values.map(|it| it.borrow().present().map(Value::double));
+            cast(&doubles.collect::<Float64Array>(), ty)?
+        }
+        DataType::Utf8View => {
+            let mut texts = StringViewBuilder::with_capacity(values.len());
+            values.for_each(|it| texts.append_option(it.borrow().present().map(Value::text)));
+            Arc::new(texts.finish())
+        }
+        DataType::BinaryView => {
+            let mut bytes = BinaryViewBuilder::with_capacity(values.len());
+            values.for_each(|it| bytes.append_option(it.borrow().present().map(Value::bytes)));
+            Arc::new(bytes.finish())
+        }
+        _ if ty.is_nested() => {
+            write_nested(&values.map(|it| it.borrow().owned()).collect::<Vec<_>>(), ty)?
+        }
+        _ => {
+            let integers = values.map(|it| it.borrow().present().map(Value::int));
+            cast(&integers.collect::<Int64Array>(), ty)?
+        }
+    })
+}
+
+fn write_nested(values: &[Owned], ty: &DataType) -> Result<ArrayRef> {
     let each = || values.iter().map(|it| it.present());
     let nulls = || Some(each().map(|it| it.is_some()).collect::<NullBuffer>());
     let items = |ty: &DataType| -> Result<_> {
         let lists = each().map(|it| it.map_or(&[][..], Value::list));
         let items: Vec<&Value> = lists.clone().flatten().collect();
-        Ok((OffsetBuffer::from_lengths(lists.map(<[_]>::len)), write(&items, ty)?))
+        Ok((OffsetBuffer::from_lengths(lists.map(<[_]>::len)), write(items.into_iter(), ty)?))
     };
     Ok(match ty {
-        DataType::Null => Arc::new(NullArray::new(values.len())),
-        DataType::Boolean => {
-            Arc::new(each().map(|it| it.map(Value::boolean)).collect::<BooleanArray>())
-        }
-        DataType::Decimal128(..) => {
-            let decimals: Decimal128Array = each().map(|it| it.map(Value::decimal)).collect();
-            Arc::new(decimals.with_data_type(ty.clone()))
-        }
-        DataType::Float32 | DataType::Float64 => {
-            cast(&each().map(|it| it.map(Value::double)).collect::<Float64Array>(), ty)?
-        }
-        DataType::Utf8View => {
-            Arc::new(each().map(|it| it.map(Value::text)).collect::<StringViewArray>())
-        }
-        DataType::BinaryView => {
-            Arc::new(each().map(|it| it.map(Value::bytes)).collect::<BinaryViewArray>())
-        }
         DataType::List(item) => {
             let (offsets, items) = items(item.data_type())?;
             Arc::new(ListArray::try_new(Arc::clone(item), offsets, items, nulls())?)
@@ -139,7 +171,7 @@ pub fn write(values: &[&Value], ty: &DataType) -> Result<ArrayRef> {
         DataType::Struct(fields) => {
             let columns = fields.iter().enumerate().map(|(at, field)| {
                 let parts = each().map(|it| it.map_or(const { &Value::Null }, |it| &it.list()[at]));
-                write(&parts.collect::<Vec<&Value>>(), field.data_type())
+                write(parts, field.data_type())
             });
             Arc::new(StructArray::try_new(
                 fields.clone(),
@@ -147,6 +179,6 @@ pub fn write(values: &[&Value], ty: &DataType) -> Result<ArrayRef> {
                 nulls(),
             )?)
         }
-        _ => cast(&each().map(|it| it.map(Value::int)).collect::<Int64Array>(), ty)?,
+        _ => return exec_err!("the Trino dialect cannot write {ty}"),
     })
 }

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use arrow::array::Array;
 use arrow::datatypes::DataType;
 
 use crate::types::Type;
@@ -75,6 +76,8 @@ pub struct Operation {
     pub takes_stored: bool,
     /// Whether ordinary values make it fail, so that a query would test them first.
     pub is_partial: bool,
+    /// Whether it leaves each value of this column, its only argument, as it is.
+    pub keeps: Option<fn(&dyn Array) -> bool>,
 }
 
 impl Operation {
@@ -91,7 +94,15 @@ impl Operation {
 
     fn of(name: &str, kernel: Kernel) -> Self {
         let (name, strict) = (name.into(), usize::MAX);
-        Self { name, kernel, strict, native: None, takes_stored: false, is_partial: false }
+        Self {
+            name,
+            kernel,
+            strict,
+            native: None,
+            takes_stored: false,
+            is_partial: false,
+            keeps: None,
+        }
     }
 
     pub fn strict_in(self, strict: usize) -> Self {
@@ -110,12 +121,16 @@ impl Operation {
         Self { is_partial, ..self }
     }
 
+    pub fn keeping(self, keeps: fn(&dyn Array) -> bool) -> Self {
+        Self { keeps: Some(keeps), ..self }
+    }
+
     pub fn call(self, arguments: impl Into<Arc<[Expr]>>, ty: Type) -> Expr {
         Expr { ty, node: Node::Call(self, arguments.into()) }.folded()
     }
 
     #[inline]
-    fn run(&self, arguments: &[Value], apply: Apply) -> Outcome {
+    pub fn run(&self, arguments: &[Value], apply: Apply) -> Outcome {
         if arguments.iter().take(self.strict).any(Value::is_null) {
             return Ok(Value::Null);
         }

@@ -45,7 +45,7 @@ pub struct Lowered {
 
 fn unsupported<T>(what: impl Display) -> Result<T> {
     let message = format!("not supported in the Trino dialect: {:.160}", what.to_string());
-    Err(Problem::invalid(message).hint("docs/trino.md lists what it has"))
+    Err(Problem::invalid(message).hint("docs/reference/trino.md lists what it has"))
 }
 
 fn invalid<T>(message: impl Into<String>) -> Result<T> {

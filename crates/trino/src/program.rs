@@ -1,9 +1,11 @@
 //! An expression that the default dialect cannot state, as a function that computes it row by row.
 
 use std::hash::{Hash, Hasher};
+use std::sync::Arc;
 
+use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
-use datafusion::common::{ScalarValue, exec_datafusion_err};
+use datafusion::common::{ScalarValue, exec_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
@@ -12,9 +14,9 @@ use rebundle_abi::Words;
 use sha2::{Digest, Sha256};
 
 use crate::columns::{Reader, write};
-use crate::expr::{Expr, Node};
+use crate::expr::{Expr, Form, Node, Operation};
 use crate::types::{Type, field_name};
-use crate::value::{Failure, Value};
+use crate::value::{Failure, Outcome, Value, or_null};
 
 /// The text that these give may be a piece of hex.
 const CUTTING: [&str; 8] = [
@@ -43,6 +45,71 @@ impl Program {
         let digest = Sha256::digest(format!("{body:?} {gives}"));
         let name = format!("{}#{}", outermost(&body), const_hex::encode(&digest[..8]));
         Self { name, body, gives, signature: Signature::variadic_any(Volatility::Immutable) }
+    }
+
+    fn compute(&self, inputs: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+        let call = self.only_call();
+        if let (Some((operation, [Expr { node: Node::Input(_), .. }], _)), [input]) = (call, inputs)
+            && operation.keeps.is_some_and(|keeps| keeps(input))
+        {
+            return Ok(Arc::clone(input));
+        }
+        let readers = inputs.iter().map(|it| Reader::new(it)).collect::<Result<Vec<_>>>()?;
+        let Some((operation, operands, is_tried)) = call else {
+            let (mut inputs, mut variables) = (Vec::new(), Vec::new());
+            return self.column(rows, |row| {
+                inputs.clear();
+                inputs.extend(readers.iter().map(|it| it.get(row)));
+                self.body.evaluate(&inputs, &mut variables).map(Value::into_owned)
+            });
+        };
+        let constant = |it: &Expr| it.as_constant().cloned().unwrap_or(Value::Null);
+        let mut arguments: Vec<Value> = operands.iter().map(constant).collect();
+        let read = operands.iter().enumerate().filter_map(|(at, it)| match it.node {
+            Node::Input(input) => Some((at, &readers[input])),
+            _ => None,
+        });
+        let read: Vec<_> = read.collect();
+        self.column(rows, |row| {
+            for (at, reader) in &read {
+                arguments[*at] = reader.get(row);
+            }
+            let outcome = operation.run(&arguments, &mut |_, _| unreachable!("it has no lambda"));
+            if is_tried { or_null(outcome) } else { outcome }
+        })
+    }
+
+    /// Most bodies are one operation on inputs and constants, and need no walk for each row. Also
+    /// tells whether `TRY` is around it.
+    fn only_call(&self) -> Option<(&Operation, &[Expr], bool)> {
+        let (call, is_tried) = match &self.body.node {
+            Node::Form(Form::Try, tried) => (&tried[0], true),
+            _ => (&self.body, false),
+        };
+        let Node::Call(operation, operands) = &call.node else { return None };
+        let is_leaf = |it: &Expr| matches!(it.node, Node::Input(_) | Node::Constant(_));
+        operands.iter().all(is_leaf).then_some((operation, operands, is_tried))
+    }
+
+    fn column(&self, rows: usize, mut value: impl FnMut(usize) -> Outcome) -> Result<ArrayRef> {
+        let mut failure = None;
+        let values = (0..rows).map(|row| match failure.is_none().then(|| value(row)) {
+            Some(Ok(value)) => value,
+            Some(Err(first)) => {
+                failure = Some(first);
+                Value::Null
+            }
+            None => Value::Null,
+        });
+        let column = write(values, &self.body.ty.arrow());
+        let (cause, hint) = match failure {
+            None => return column,
+            Some(Failure::Invalid(cause)) => (cause, "`TRY(...)` gives null for such a value"),
+            Some(Failure::Unsupported(cause)) => {
+                (cause, "leave such rows out, or test for them with CASE")
+            }
+        };
+        exec_err!("{cause}\nhint: {hint}")
     }
 }
 
@@ -107,30 +174,8 @@ impl ScalarUDFImpl for Program {
         let is_constant = call.number_rows > 0
             && call.args.iter().all(|it| matches!(it, ColumnarValue::Scalar(_)));
         let rows = if is_constant { 1 } else { call.number_rows };
-        let readers = call.args.iter().map(|it| Reader::new(&it.to_array(rows)?));
-        let readers = readers.collect::<Result<Vec<_>>>()?;
-        let (mut inputs, mut variables) = (Vec::new(), Vec::new());
-        let mut values = Vec::with_capacity(rows);
-        for row in 0..rows {
-            inputs.clear();
-            inputs.extend(readers.iter().map(|it| it.get(row)));
-            values.push(match self.body.evaluate(&inputs, &mut variables) {
-                Ok(value) => value.into_owned(),
-                Err(failure) => {
-                    let (cause, hint) = match failure {
-                        Failure::Invalid(cause) => {
-                            (cause, "`TRY(...)` gives null for such a value")
-                        }
-                        Failure::Unsupported(cause) => {
-                            (cause, "leave such rows out, or test for them with CASE")
-                        }
-                    };
-                    return Err(exec_datafusion_err!("{cause}\nhint: {hint}"));
-                }
-            });
-        }
-        let column = write(&values.iter().collect::<Vec<&Value>>(), &self.body.ty.arrow())?;
-        let column = arrow::compute::cast(&column, &self.gives)?;
+        let inputs = call.args.iter().map(|it| it.to_array(rows)).collect::<Result<Vec<_>>>()?;
+        let column = arrow::compute::cast(&self.compute(&inputs, rows)?, &self.gives)?;
         Ok(match is_constant {
             true => ColumnarValue::Scalar(ScalarValue::try_from_array(&column, 0)?),
             false => ColumnarValue::Array(column),

@@ -239,6 +239,19 @@ impl Footer {
         (0 <= min && min <= max).then(|| BlockRange { start: min as u64, end: max as u64 + 1 })
     }
 
+    /// Whether it has rows, and its statistics count only nulls in this column, which is not nested.
+    pub fn has_only_nulls(&self, column: &str) -> bool {
+        let is_flat =
+            self.stored.field_with_name(column).is_ok_and(|it| !it.data_type().is_nested());
+        let is_null_in = |leaf: usize| {
+            self.metadata.row_groups().iter().filter(|it| it.num_rows() > 0).all(|group| {
+                let nulls = group.column(leaf).statistics().and_then(Statistics::null_count_opt);
+                nulls == Some(group.num_rows() as u64)
+            })
+        };
+        is_flat && self.rows() > 0 && self.leaves(column).next().is_some_and(is_null_in)
+    }
+
     /// The Parquet columns under a top-level one. There are none if the file lacks it.
     pub(crate) fn leaves(&self, column: &str) -> Range<usize> {
         let schema = self.metadata.file_metadata().schema_descr();

@@ -27,6 +27,8 @@ const TRUSTED_BYTES: usize = 15;
 /// What one column of one file holds. Of two findings, the greater is true of both.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Content {
+    /// Its footer counts only nulls, so its type may be its writer's guess.
+    Nulls,
     /// Nothing but what its type says, or no values.
     Unknown,
     /// Hex text, but so short that bytes may look like it by chance.
@@ -42,6 +44,10 @@ pub enum Content {
 impl Content {
     /// From the footer if that tells, and otherwise from the values, until one does.
     pub async fn of(input: &Input, footer: &Footer, field: &Field) -> Result<Self, Error> {
+        if footer.has_only_nulls(field.name()) && footer.content(field.name()).0 != Self::Ambiguous
+        {
+            return Ok(Self::Nulls);
+        }
         let ty = scan_type(field.data_type());
         let is_decimal = has_wide_decimal(&ty);
         let is_binary = ty.is_binary() || ty == DataType::new_list(DataType::BinaryView, true);

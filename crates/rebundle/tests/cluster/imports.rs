@@ -21,6 +21,7 @@ mod many_files;
 mod meanings;
 mod missing_shards;
 mod mixed_folders;
+mod null_columns;
 mod reorgs;
 mod retractions;
 mod shares;

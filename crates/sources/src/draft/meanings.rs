@@ -14,6 +14,7 @@ use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::table::{Projection, SourceFile};
 use rebundle_model::{Problem, ProblemKind};
 
+use super::guessed_types;
 use crate::columns::{self, as_declared, fields_as_declared, find, merge};
 use crate::stores::{Buckets, inputs, read_problem};
 use crate::{File, outline, with_bytes};
@@ -28,6 +29,7 @@ pub async fn columns(
     let DraftOptions { little_endian, raw_bytes, flags, .. } = options;
     let before = &previous.map(|previous| renamed(previous, new, options)).unwrap_or_default()[..];
     let earlier = if flags.append { before } else { &[] };
+    let (new, earlier) = &guessed_types::without(new, earlier, kept).await?;
     let mut found = BTreeMap::<&String, (Content, &DataType)>::new();
     for (field, content) in new.iter().flat_map(|file| file.contents()) {
         let (most, ty) = found.entry(field.name()).or_insert((content, field.data_type()));
@@ -73,7 +75,7 @@ pub async fn columns(
             let is_text = match (content, find(earlier, name)) {
                 (Content::Bytes | Content::Ambiguous | Content::Word, _) => false,
                 (_, Some(column)) if column.ty == text.to_string() => true,
-                (Content::Unknown, _) => {
+                (Content::Nulls | Content::Unknown, _) => {
                     let mut fields = new.iter().flat_map(|file| file.contents());
                     was(&text.to_string())
                         || fields.any(|(it, _)| it.name() == name && it.data_type().is_string())
@@ -100,10 +102,10 @@ pub async fn columns(
         }
         Err(_) => field,
     };
-    let schema = |file: &&File| {
+    let schema = |file: &File| {
         Schema::new(file.contents().map(|it| promote(retype(it.0))).collect::<Fields>())
     };
-    let schemas = new.iter().map(schema).collect_vec();
+    let schemas = new.iter().map(|it| schema(it)).collect_vec();
     let mut added = rebundle_columnar::unify(new.iter().map(|file| &*file.name).zip(&schemas))?;
     if !options.schema.is_empty() {
         let fields = fields_as_declared(columns::schema(&added)?.fields(), declared.fields());

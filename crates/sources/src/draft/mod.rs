@@ -4,6 +4,7 @@
 
 mod append;
 mod decimals;
+mod guessed_types;
 mod inspect;
 mod meanings;
 

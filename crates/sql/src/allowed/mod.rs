@@ -15,6 +15,7 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::prelude::{SessionConfig, SessionContext};
 
 pub use self::calls::check_calls;
+pub use self::functions::is_in;
 pub use self::syntax::check_syntax;
 
 /// A context with only the listed functions and rules.

@@ -10,14 +10,47 @@ use arrow::datatypes::{
 use arrow::error::ArrowError;
 use datafusion::common::DFSchema;
 use datafusion::error::Result;
-use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr};
+use datafusion::logical_expr::planner::{
+    ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr, RawScalarExpr,
+};
 use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ExprSchemable, ScalarUDF, Volatility, cast, create_udf,
+    ColumnarValue, Expr, ExprSchemable, GetFieldAccess, ScalarUDF, Volatility, cast, create_udf,
 };
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+
+fn is_wide(value: &Expr, schema: &DFSchema) -> bool {
+    matches!(value.get_type(schema), Ok(DataType::UInt64 | DataType::Decimal128(_, 0)))
+}
+
+fn make_signed(value: &mut Expr, schema: &DFSchema) {
+    if is_wide(value, schema) {
+        *value = cast(std::mem::take(value), DataType::Int64);
+    }
+}
+
+/// It must come before DataFusion's planners, which finish a subscript.
+#[derive(Debug)]
+pub struct AnyPlaces;
+
+impl ExprPlanner for AnyPlaces {
+    fn plan_field_access(
+        &self,
+        mut raw: RawFieldAccessExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawFieldAccessExpr>> {
+        let places = match &mut raw.field_access {
+            _ if !raw.expr.get_type(schema).is_ok_and(|ty| ty.is_list()) => Vec::new(),
+            GetFieldAccess::ListIndex { key } => vec![key],
+            GetFieldAccess::ListRange { start, stop, stride } => vec![start, stop, stride],
+            GetFieldAccess::NamedStructField { .. } => Vec::new(),
+        };
+        places.into_iter().for_each(|it| make_signed(it, schema));
+        Ok(PlannerResult::Original(raw))
+    }
+}
 
 #[derive(Debug)]
 pub struct AnyIntegers;
@@ -35,15 +68,9 @@ impl ExprPlanner for AnyIntegers {
                 .and_then(|it| fields_with_udf(&it, &*raw.func))
                 .is_ok()
         };
-        let is_wide = |it: &Expr| {
-            matches!(it.get_type(schema), Ok(DataType::UInt64 | DataType::Decimal128(_, 0)))
-        };
-        if raw.args.iter().any(is_wide) && !is_taken(&raw.args) {
-            let signed = |it: &Expr| match is_wide(it) {
-                true => cast(it.clone(), DataType::Int64),
-                false => it.clone(),
-            };
-            let signed: Vec<_> = raw.args.iter().map(signed).collect();
+        if raw.args.iter().any(|it| is_wide(it, schema)) && !is_taken(&raw.args) {
+            let mut signed = raw.args.clone();
+            signed.iter_mut().for_each(|it| make_signed(it, schema));
             if is_taken(&signed) {
                 raw.args = signed;
             }

@@ -205,6 +205,9 @@ pub fn rules(context: &SessionContext, patches: &Patches) -> Result<SessionState
     if patches.has(Patch::OneOrder) {
         state = state.with_query_planner(Arc::new(OneOrder));
     }
+    if patches.has(Patch::AnyIntegers) {
+        state.expr_planners().get_or_insert_default().insert(0, Arc::new(integers::AnyPlaces));
+    }
     let analyzer = &mut state.analyzer().as_mut().expect("a session has one").rules;
     let coercion = analyzer.iter().position(|rule| rule.name() == TypeCoercion::new().name());
     let coercion = coercion.expect("it is an allowed rule");

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::new_empty_array;
-use arrow::datatypes::FieldRef;
+use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::config::ConfigOptions;
@@ -11,7 +11,7 @@ use datafusion::error::Result;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarFunctionArgs,
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ScalarFunctionArgs,
 };
 use datafusion::physical_expr::window::{PlainAggregateWindowExpr, SlidingAggregateWindowExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
@@ -20,19 +20,16 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{ExecutionPlan, WindowExpr};
 
 use super::refuse;
+use crate::allowed::is_in;
 
 /// Each takes only certain constants for some argument.
-const TRIED: [&str; 9] = [
-    "date_bin",
-    "date_part",
-    "date_trunc",
-    "decode",
-    "digest",
-    "encode",
-    "from_unixtime",
-    "regexp_match",
-    "to_char",
-];
+const TAKE_CONSTANTS: &str = "\
+    array_sort date_bin date_part date_trunc decode digest encode from_unixtime regexp_like
+    regexp_match to_char";
+/// Each declares that it takes any types, and does not.
+const HIDE_THEIR_TYPES: &str = "\
+    to_date to_time to_timestamp to_timestamp_micros to_timestamp_millis to_timestamp_nanos
+    to_timestamp_seconds to_unixtime";
 
 /// Takes an optimised plan, whose constants are folded. What fails on no rows fails on any.
 pub fn try_calls(plan: &LogicalPlan, session: &SessionState) -> Result<()> {
@@ -48,9 +45,32 @@ pub fn try_calls(plan: &LogicalPlan, session: &SessionState) -> Result<()> {
 }
 
 fn try_call(expr: &Expr, schema: &DFSchema, session: &SessionState) -> Result<()> {
-    let Expr::ScalarFunction(call) = expr else { return Ok(()) };
+    let call = match expr {
+        Expr::ScalarFunction(call) => call,
+        Expr::BinaryExpr(BinaryExpr { left, op, right })
+            if *op != Operator::Divide
+                && op.is_numerical_operators()
+                && matches!(left.get_type(schema), Ok(DataType::Interval(_)))
+                && right.get_type(schema).is_ok_and(|it| it.is_floating()) =>
+        {
+            return refuse(
+                format!("`{op}` of an interval and a double"),
+                "multiply it by an integer",
+            );
+        }
+        _ => return Ok(()),
+    };
+    let hint = match call.name() {
+        name if is_in(TAKE_CONSTANTS, name) => {
+            "a unit, format, method or origin is a constant; choose among several with CASE"
+        }
+        name if is_in(HIDE_THEIR_TYPES, name) => {
+            "cast its argument to a number, a time or text; only text takes a format"
+        }
+        _ => return Ok(()),
+    };
     // A call of constants alone has failed to fold, but may stand in a branch that no row takes.
-    if !TRIED.contains(&call.name()) || !expr.any_column_refs() {
+    if !expr.any_column_refs() {
         return Ok(());
     }
     let fields = call.args.iter().chain([expr]).map(|it| Ok(it.to_field(schema)?.1));
@@ -67,7 +87,7 @@ fn try_call(expr: &Expr, schema: &DFSchema, session: &SessionState) -> Result<()
     call.func.invoke_with_args(arguments).map(drop).or_else(|error| {
         refuse(
             format!("this call of `{}`: {:.200}", call.name(), error.find_root().message()),
-            "a unit, format, method or origin is a constant; choose among several with CASE",
+            hint,
         )
     })
 }

@@ -30,6 +30,16 @@ async fn a_range_has_every_date_before_its_stop() {
 }
 
 #[tokio::test]
+async fn a_place_may_be_unsigned() {
+    let of = |call| format!("SELECT {call} FROM (SELECT row_number() OVER () AS n)");
+    expect(&[
+        (&of("[7, 8][n], [7, 8][n + 1], [[7], [8]][n][n], [7, 8, 9][n:n + 1]"), "7|8|7|[7, 8]"),
+        (&of("substr('swap', n + 1, n), substring('swap' FROM n)"), "w|swap"),
+    ])
+    .await;
+}
+
+#[tokio::test]
 async fn odd_arguments_give_plain_values() {
     let bin = "date_bin(INTERVAL '1 hour', TIME '00:05:00', TIME '00:15:00')";
     expect(&[

@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 
 use super::scope::{Column, Scope};
-use super::{Analyzer, Rows, names};
+use super::{Analyzer, Rows, has_function, names};
 use crate::expr::Expr;
 use crate::{Result, invalid, unsupported};
 
@@ -241,6 +241,10 @@ fn own_name(expr: &ast::Expr) -> Option<String> {
         ast::Expr::Identifier(name) => Some(name.value.clone()),
         ast::Expr::CompoundIdentifier(path) => Some(path.last()?.value.clone()),
         ast::Expr::Nested(inner) => own_name(inner),
+        // The parser takes `user` for a function.
+        ast::Expr::Function(call) if call.args == ast::FunctionArguments::None => {
+            names(&call.name).pop().filter(|it| !has_function(it))
+        }
         ast::Expr::CompoundFieldAccess { access_chain, .. } => match access_chain.last()? {
             AccessExpr::Dot(field) => own_name(field),
             AccessExpr::Subscript(_) => None,

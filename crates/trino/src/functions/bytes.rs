@@ -1,12 +1,13 @@
 //! Functions of bytes. Those named `varbinary_...` are Dune's, and follow its documentation.
 
+use arrow::array::{Array, AsArray};
 use base64::Engine;
 use base64::engine::general_purpose::{STANDARD, STANDARD_PAD_INDIFFERENT};
-use num_bigint::{BigInt, BigUint};
+use num_bigint::BigUint;
 use sha2::Digest;
 
-use super::exact::{Exact, WORD, padded};
-use super::text::{check_length, pad, window};
+use super::exact::{WORD, in_type, out_of_range, padded};
+use super::text::{check_length, native_substr, pad, window};
 use super::{Overload, fitted};
 use crate::Result;
 use crate::expr::{Expr, Operation};
@@ -14,7 +15,8 @@ use crate::types::{BIGINT, INTEGER, Type};
 use crate::value::{Failure, Outcome, Value, fail, ok};
 
 pub const NAMES: &str = "\
-    concat length substr varbinary_concat varbinary_length varbinary_starts_with varbinary_substring";
+    concat length substr varbinary_concat varbinary_length varbinary_starts_with varbinary_substring
+    varbinary_to_int256 varbinary_to_uint256";
 /// Each is the one with `varbinary` for `bytearray`.
 pub const OLD_NAMES: &str = "\
     bytearray_concat bytearray_length bytearray_ltrim bytearray_position bytearray_replace
@@ -65,12 +67,6 @@ pub const OVERLOADS: &[Overload] = &[
     ("varbinary_to_decimal", "varbinary -> decimal(38,0)!", |it| {
         number(it[0].bytes(), &Type::Decimal(38, 0))
     }),
-    ("varbinary_to_uint256", "varbinary -> uint256!", |it| {
-        number(it[0].bytes(), &Type::Word { signed: false })
-    }),
-    ("varbinary_to_int256", "varbinary -> int256!", |it| {
-        number(it[0].bytes(), &Type::Word { signed: true })
-    }),
     ("varbinary_ltrim", "varbinary -> varbinary", |it| ok(&it[0].bytes()[zeros(it[0].bytes())..])),
     ("varbinary_rtrim", "varbinary -> varbinary", |it| {
         let bytes = it[0].bytes();
@@ -96,9 +92,6 @@ pub const OVERLOADS: &[Overload] = &[
 /// Those that the default dialect has too, at least for some arguments.
 pub fn call(name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
     let all = vec![Type::Varbinary; arguments.len()];
-    let is_at_least = |at: usize, least| {
-        arguments.get(at).is_none_or(|it| it.known().is_some_and(|it| it.int() >= least))
-    };
     let (operation, types, gives) = match (name.trim_start_matches("varbinary_"), arguments.len()) {
         _ if arguments.iter().all(|it| it.ty != Type::Varbinary) && !name.contains('_') => {
             return Ok(None);
@@ -120,13 +113,17 @@ pub fn call(name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
         ("substr" | "substring", count @ (2 | 3)) => {
             let types = [Type::Varbinary, BIGINT, BIGINT][..count].to_vec();
             let kernel = |it: &[Value]| ok(&it[0].bytes()[window(it[0].bytes().len(), &it[1..])]);
-            let is_native =
-                fitted(arguments, &types).is_some() && is_at_least(1, 1) && is_at_least(2, 0);
             (
-                Operation::new("substr", kernel).native(is_native.then_some("substr($1, $*)")),
+                Operation::new("substr", kernel).native(native_substr(arguments)),
                 types,
                 Type::Varbinary,
             )
+        }
+        ("to_int256" | "to_uint256", 1) => {
+            let ty = Type::Word { signed: name.ends_with("_int256") };
+            let gives = ty.clone();
+            let operation = Operation::new(name, move |it| number(it[0].bytes(), &ty));
+            (operation.partial(true).keeping(are_words), all, gives)
         }
         _ => return Ok(None),
     };
@@ -140,12 +137,22 @@ pub fn number(bytes: &[u8], ty: &Type) -> Outcome {
         Type::Decimal(..) => WORD / 2,
         _ => WORD,
     };
-    match padded(bytes, 0).filter(|_| bytes.len() <= width) {
-        None => fail(format!("{} bytes are too many for {ty}, which has {width}", bytes.len())),
-        Some(word) if width == WORD => Ok(word),
-        Some(word) => {
-            Exact::whole(BigInt::from_signed_bytes_be(&word.bytes()[WORD - width..])).to(ty)
-        }
+    if bytes.len() > width {
+        return fail(format!("{} bytes are too many for {ty}, which has {width}", bytes.len()));
+    } else if width == WORD {
+        return ok(padded(bytes, 0));
+    }
+    let unused = 128 - 8 * width;
+    let bits = bytes.iter().fold(0, |bits: i128, byte| bits << 8 | i128::from(*byte));
+    let number = bits << unused >> unused;
+    in_type(number, ty).map_or_else(|| out_of_range(number, ty), Ok)
+}
+
+fn are_words(column: &dyn Array) -> bool {
+    let is_word = |bytes: &[u8]| bytes.len() == WORD;
+    match column.as_binary_view_opt() {
+        Some(views) => views.iter().flatten().all(is_word),
+        None => column.as_binary_opt::<i32>().is_some_and(|it| it.iter().flatten().all(is_word)),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 
-use super::exact::{Exact, integer, out_of_range};
+use super::exact::{Exact, in_type, integer, out_of_range, rescaled, short};
 use super::{json_casts, maps, time_text, times};
 use crate::emit::integer_name;
 use crate::expr::{Expr, Node, Operation};
@@ -54,6 +54,8 @@ fn converted(value: Expr, to: &Type, is_try: bool) -> Expr {
         (Integer(few), Integer(bits)) => {
             (Some(format!("CAST($1 AS {})", integer_name(*bits))), few < bits)
         }
+        (Integer(_), Varchar(None)) => (Some("CAST($1 AS VARCHAR)".into()), true),
+        (Varbinary, Varchar(None)) => (Some("hex($1)".into()), true),
         (Integer(_), Double) => (Some("CAST($1 AS DOUBLE)".into()), true),
         (Integer(_) | Word { .. }, Word { signed }) => {
             (Some(format!("to_{}($1)", word(signed))), false)
@@ -117,6 +119,13 @@ pub fn convert(value: &Value, from: &Type, to: &Type) -> Outcome {
         }
         (Decimal(..=18, scale), Real) => {
             ok(f64::from(value.decimal() as f32 / 10_i64.pow((*scale).into()) as f32))
+        }
+        (Decimal(_, 0), Double) => ok(value.decimal() as f64),
+        (Integer(_) | Decimal(..), Decimal(_, scale))
+            if let Some(digits) = short(value, from).and_then(|it| rescaled(it, *scale))
+                && let Some(decimal) = in_type(digits, to) =>
+        {
+            Ok(decimal)
         }
         (_, Real | Double) => parse(&Exact::of(value, from).to_string(), to),
         (_, Boolean) => ok(!Exact::of(value, from).is_zero()),

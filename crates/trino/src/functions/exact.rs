@@ -3,12 +3,21 @@
 use num_bigint::{BigInt, Sign};
 use num_traits::{Signed, ToPrimitive, Zero};
 
-use crate::types::Type;
-use crate::value::{Outcome, Value, fail};
+use crate::types::{MAX_DIGITS, Type};
+use crate::value::{Outcome, Owned, Value, fail};
 
 pub const WORD: usize = 32;
 /// No type has a number with a longer exponent, other than zero.
 const MAX_EXPONENT: i64 = 1000;
+/// Of ten.
+const POWERS: [i128; MAX_DIGITS as usize + 1] = {
+    let (mut powers, mut at) = ([1; _], 1);
+    while at < powers.len() {
+        powers[at] = 10 * powers[at - 1];
+        at += 1;
+    }
+    powers
+};
 
 /// `digits / 10^scale`.
 #[derive(Clone)]
@@ -36,6 +45,35 @@ pub fn integer(value: i128, bits: u8) -> Outcome {
     match matches!(value >> (bits - 1), 0 | -1) {
         true => Ok(Value::Integer(value as i64)),
         false => out_of_range(value, &Type::Integer(bits)),
+    }
+}
+
+/// The digits and the scale of an integer or a decimal. Arithmetic that fits them needs no [`Exact`].
+pub fn short(value: &Value, ty: &Type) -> Option<(i128, u8)> {
+    match ty {
+        Type::Integer(_) => Some((value.int().into(), 0)),
+        Type::Decimal(_, scale) => Some((value.decimal(), *scale)),
+        _ => None,
+    }
+}
+
+/// The digits of the same number at a scale that is no less.
+pub fn rescaled((digits, scale): (i128, u8), to: u8) -> Option<i128> {
+    match to.checked_sub(scale)? {
+        0 => Some(digits),
+        more => digits.checked_mul(POWERS[usize::from(more)]),
+    }
+}
+
+/// The integer or decimal that has these digits at its own scale, if they fit.
+pub fn in_type(digits: i128, ty: &Type) -> Option<Owned> {
+    match ty {
+        Type::Integer(bits) => integer(digits, *bits).ok(),
+        Type::Decimal(most, _) => {
+            let limit = POWERS[usize::from(*most)];
+            (-limit < digits && digits < limit).then_some(Value::Decimal(digits))
+        }
+        _ => None,
     }
 }
 
@@ -86,10 +124,7 @@ impl Exact {
         let digits =
             self.at_scale(if let Type::Decimal(_, scale) = ty { (*scale).into() } else { 0 });
         let value = match (ty, digits.to_i128()) {
-            (Type::Integer(bits), Some(digits)) => integer(digits, *bits).ok(),
-            (Type::Decimal(most, _), Some(digits)) => (digits.unsigned_abs()
-                < 10_u128.pow((*most).into()))
-            .then_some(Value::Decimal(digits)),
+            (Type::Integer(_) | Type::Decimal(..), Some(digits)) => in_type(digits, ty),
             (Type::Word { signed: true }, _) => {
                 padded(&digits.to_signed_bytes_be(), if digits.is_negative() { 0xff } else { 0 })
             }
@@ -107,7 +142,7 @@ impl Exact {
 }
 
 /// As a word, if they are no longer.
-pub fn padded(bytes: &[u8], fill: u8) -> Option<crate::value::Owned> {
+pub fn padded(bytes: &[u8], fill: u8) -> Option<Owned> {
     let mut word = vec![fill; WORD];
     word[WORD.checked_sub(bytes.len())?..].copy_from_slice(bytes);
     Some(word.into())

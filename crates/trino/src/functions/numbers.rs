@@ -127,7 +127,8 @@ fn unary(name: &str, value: &Expr) -> Expr {
         }
         .to(&to)
     };
-    Operation::new(name, kernel).call([value.clone()], gives)
+    let is_native = name == "abs" && matches!(gives, Type::Word { .. });
+    Operation::new(name, kernel).native(is_native.then_some("abs($1)")).call([value.clone()], gives)
 }
 
 fn round(value: &Value, digits: i64, ty: &Type, gives: &Type) -> Outcome {

@@ -1,12 +1,12 @@
 //! `+`, `-`, `*`, `/` and `%`.
 
 use super::casts::{coerce, float};
-use super::exact::{Exact, integer, rounded_quotient, ten_to};
+use super::exact::{Exact, in_type, integer, rescaled, rounded_quotient, short, ten_to};
 use super::{misused, times};
 use crate::Result;
 use crate::expr::{Expr, Operation};
 use crate::types::{MAX_DIGITS, Type};
-use crate::value::{Outcome, Value, fail};
+use crate::value::{Outcome, Owned, Value, fail};
 
 const BY_ZERO: &str = "division by zero";
 
@@ -75,7 +75,23 @@ fn of_doubles(sign: u8, a: f64, b: f64) -> f64 {
     }
 }
 
+/// What [`exactly`] gives, where nothing is rounded and 128 bits hold each step.
+fn shortly(sign: u8, sides: &[Value], types: &[Type; 2], gives: &Type) -> Option<Owned> {
+    let (a, b) = (short(&sides[0], &types[0])?, short(&sides[1], &types[1])?);
+    let scale = a.1.max(b.1);
+    let digits = match sign {
+        b'+' => rescaled(a, scale)?.checked_add(rescaled(b, scale)?),
+        b'-' => rescaled(a, scale)?.checked_sub(rescaled(b, scale)?),
+        b'*' => a.0.checked_mul(b.0),
+        _ => None,
+    };
+    in_type(digits?, gives)
+}
+
 fn exactly(sign: u8, sides: &[Value], types: &[Type; 2], gives: &Type) -> Outcome {
+    if let Some(value) = shortly(sign, sides, types, gives) {
+        return Ok(value);
+    }
     let [a, b] = [0, 1].map(|at| Exact::of(&sides[at], &types[at]));
     if sign == b'*' {
         return Exact { digits: a.digits * b.digits, scale: a.scale + b.scale }.to(gives);

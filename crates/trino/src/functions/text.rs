@@ -7,10 +7,10 @@ use itertools::Itertools;
 use super::{Overload, fitted};
 use crate::Result;
 use crate::expr::{Expr, Operation};
-use crate::types::{Type, VARCHAR};
+use crate::types::{BIGINT, Type, VARCHAR};
 use crate::value::{Failure, Outcome, Value, fail, ok};
 
-pub const NAMES: &str = "concat concat_ws";
+pub const NAMES: &str = "concat concat_ws substr substring";
 /// No function makes a value much longer than its arguments, unless it stays below this.
 pub const MAX_BYTES: usize = 16 << 20;
 
@@ -19,8 +19,6 @@ pub const OVERLOADS: &[Overload] = &[
     ("lower", "varchar -> varchar", |it| ok(recased(it[0].text(), str::to_ascii_lowercase, lower))),
     ("upper", "varchar -> varchar", |it| ok(recased(it[0].text(), str::to_ascii_uppercase, upper))),
     ("reverse", "varchar -> varchar", |it| ok(it[0].text().chars().rev().collect::<String>())),
-    ("substr substring", "varchar, bigint -> varchar", |it| ok(substring(it))),
-    ("substr substring", "varchar, bigint, bigint -> varchar", |it| ok(substring(it))),
     ("trim", "varchar -> varchar", |it| ok(it[0].text().trim_matches(is_space))),
     ("ltrim", "varchar -> varchar", |it| ok(it[0].text().trim_start_matches(is_space))),
     ("rtrim", "varchar -> varchar", |it| ok(it[0].text().trim_end_matches(is_space))),
@@ -79,8 +77,22 @@ pub fn call(name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
         ("concat_ws", _, None) => fitted(arguments, &[VARCHAR, Type::array(VARCHAR)]).map(|both| {
             Operation::new(name, |it| joined(&it[0], it[1].list())).call(both, VARCHAR)
         }),
+        ("substr" | "substring", [_, _] | [_, _, _], _) => {
+            let operation = Operation::new("substr", |it| ok(substring(it)));
+            fitted(arguments, &[VARCHAR, BIGINT, BIGINT][..arguments.len()])
+                .map(|all| operation.native(native_substr(arguments)).call(all, VARCHAR))
+        }
         _ => None,
     })
+}
+
+/// The dialects agree on a constant start from 1 on, and a constant length from 0 on.
+pub fn native_substr(arguments: &[Expr]) -> Option<&'static str> {
+    let is_from = |(place, least): (&Expr, i64)| {
+        let is_within = |it: &Value| (least..i32::MAX.into()).contains(&it.int());
+        matches!(place.ty, Type::Integer(_)) && place.known().is_some_and(is_within)
+    };
+    arguments[1..].iter().zip([1, 0]).all(is_from).then_some("substr($1, $*)")
 }
 
 fn joined(separator: &Value, texts: &[Value]) -> Outcome {

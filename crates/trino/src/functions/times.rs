@@ -186,7 +186,25 @@ pub fn arithmetic(operator: &str, sides: &[Expr; 2]) -> Option<Expr> {
     Some(operation.call(sides, gives))
 }
 
+/// Each part but the greatest is what the next greater one leaves.
+fn of_interval(field: &str, interval: Expr) -> Result<Expr> {
+    let (unit, count) = match (field, &interval.ty) {
+        ("year", Type::Months) => (12, i64::MAX),
+        ("month", Type::Months) => (1, 12),
+        ("day" | "day_of_month", Type::Millis) => (DAY / MILLI, i64::MAX),
+        ("hour", Type::Millis) => (3_600_000, 24),
+        ("minute", Type::Millis) => (60_000, 60),
+        ("second", Type::Millis) => (1000, 60),
+        ("millisecond", Type::Millis) => (1, 1000),
+        _ => return misused(field, &[interval]),
+    };
+    Ok(Operation::new(field, move |it| ok(it[0].int() / unit % count)).call([interval], BIGINT))
+}
+
 pub fn extract(field: &str, time: Expr) -> Result<Expr> {
+    if matches!(time.ty, Type::Millis | Type::Months) {
+        return of_interval(field, time);
+    }
     let part: fn(NaiveDateTime) -> i64 = match field {
         "year" => |it| it.year().into(),
         "quarter" => |it| it.quarter().into(),
@@ -219,6 +237,9 @@ pub fn call(name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
             return cast(value.clone(), &Type::Date, false).map(Some);
         }
         ("sequence", _) => return Ok(sequence(arguments, time)),
+        (_, [value]) if matches!(value.ty, Type::Millis | Type::Months) => {
+            return of_interval(name, value.clone()).map(Some);
+        }
         _ if time.is_none() => return Ok(None),
         ("at_timezone", [value, zone])
             if zone.ty == VARCHAR

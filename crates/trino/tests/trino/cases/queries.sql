@@ -4,6 +4,8 @@ TABLES t(n, k, x, d, m, s, a, day) AS (VALUES
     (5, 'q', 0, NULL, -1.00, 'b', ARRAY[1, 2], NULL), (6, 'r', NULL, nan(), NULL, '', ARRAY[3], DATE '2020-02-01')),
     u(k, y, "Mixed Case") AS (VALUES ('p', BIGINT '4', 1), ('q', 7, 2), ('q', NULL, 3), (NULL, 0, 4), ('z', 1, 5))
 SELECT * FROM u
+SELECT a.user, user FROM (SELECT user FROM (SELECT k AS user FROM u)) a
+SELECT (SELECT max(user) FROM (SELECT user FROM (SELECT y AS user FROM u))) FROM (SELECT n AS user FROM t)
 SELECT 1 /* a /* b */ + 2 /*! + 4 */, 1_000, U&'\00e9', X'01 02', 'a''b\'
 SELECT U.*, "mixed case", "MIXED CASE" + 1, k, k FROM u
 SELECT x FROM t ORDER BY x DESC -- ordered

@@ -28,6 +28,8 @@ z + -INTERVAL '1' MONTH
 e - d > INTERVAL '30' DAY
 s + (u - s)
 z - s < INTERVAL '1' HOUR
+ARRAY[day(e - d), extract(DAY FROM u - s), hour(u - s), minute(u - s), second(u - s), millisecond(u - s)]
+ARRAY[year(i * INTERVAL '1' MONTH), extract(MONTH FROM i * INTERVAL '1' MONTH)]
 date(s)
 date(z)
 date(u)
