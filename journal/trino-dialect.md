@@ -58,11 +58,20 @@ answered only by `query`, since a run needs a block column. Trino took about a s
 
 ## How much it takes
 
-Spellbook's 7,481 models were rendered with plain Jinja, which failed on 169. Of the rest, 6,844 parse and call only functions that the dialect has:
-91% of all, where the default dialect had 56%. Both are ceilings, since the models' sources have no types to check. The largest gaps were
-`format` and `toBase58`, which have been added since, and Dune's table functions and `MATCH_RECOGNIZE`, which have not.
+**Of Spellbook's 7,481 models at `cecf0fa`, 6,894 are planned whole: 92%.** They were rendered as for a full refresh, with Jinja and stand-ins for dbt's
+own macros, which failed on 4. The first count, of 91%, looked only at syntax and at functions' names, since the models' sources have no types.
 
-Programs have not been timed against their twins in the default dialect.
+So this count searched for types. A copy of the analyzer gave each table the columns that a model asks of it, guessed their types from their names, and
+changed a guess wherever that moved the first error further on. The real planner then had to take the model over empty tables of those types, down to its
+physical plan. A search that fails counts as a refusal, so for constructs this is a floor. It does not show that Dune's own types would pass, nor that a model
+has the block column that a run needs.
+
+The largest true gaps are Dune's table functions, `MATCH_RECOGNIZE`, `initcap` and `left`, `IN (SELECT ...)` in some `CASE`s, POSIX classes in patterns,
+and wildcards in paths. The count also found two faults: a selected column named `user` lost its name, and an interval had no `day`.
+
+## What it costs
+
+COSTS
 
 ## What no judge saw
 

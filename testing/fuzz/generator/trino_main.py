@@ -59,7 +59,16 @@ def _constant(value: Any) -> str:
 def _definition(name: str, table: pa.Table) -> str:
     rows = ", ".join(f"({', '.join(map(_constant, it.values()))})" for it in table.to_pylist())
     casts = ", ".join(f"CAST({it.name} AS {_type(it.type)}) AS {it.name}" for it in table.schema)
-    return f"{name} AS (SELECT {casts} FROM (VALUES {rows}) t({', '.join(table.column_names)}))"
+    return f"{name} AS SELECT {casts} FROM (VALUES {rows}) t({', '.join(table.column_names)})"
+
+
+def with_tables(port: int, seed: int, tables: dict[str, pa.Table]) -> Trino:
+    """Stored tables spare Trino the planning of their values in each query."""
+    trino = Trino(port, f"seed_{seed}_{secrets.token_hex(4)}")
+    trino.rows(f"CREATE SCHEMA {trino.schema}")
+    for name, table in tables.items():
+        trino.rows(f"CREATE TABLE {_definition(name, table)}")
+    return trino
 
 
 def _is_same(ours: str | None, theirs: Any) -> bool:
@@ -87,10 +96,9 @@ def difference(ours: list[list[str | None]], theirs: list[list[Any]]) -> str | N
     return f"only Trino has {unmatched[:3]}" if unmatched else None
 
 
-def answer(trino: Trino, tables: dict[str, pa.Table], sql: str) -> Answer:
-    used = [_definition(name, it) for name, it in tables.items() if re.search(rf"\b{name}\b", sql)]
+def answer(trino: Trino, sql: str) -> Answer:
     try:
-        return trino.rows(f"WITH {', '.join(used)} SELECT * FROM ({sql})")
+        return trino.rows(sql)
     except TrinoError as error:
         return str(error)
 
@@ -134,12 +142,13 @@ def work(binaries: Path, count: int, port: int | None, seed: int) -> Tally:
     tally, tables, texts = Tally(), data.make(seed), queries(seed, count)
     lines = [] if port else RECORDED.read_text().splitlines()
     recorded = dict(map(json.loads, lines))
+    trino = with_tables(port, seed, tables) if port else None
     with started(binaries, "trino") as product:
         product.load(seed, tables)
         for start in range(0, len(texts), BATCH):
             batch = texts[start : start + BATCH]
             for sql, outcome in zip(batch, product.answer(batch), strict=True):
-                expected = answer(Trino(port), tables, sql) if port else recorded[_key(seed, sql)]
+                expected = answer(trino, sql) if trino else recorded[_key(seed, sql)]
                 passed = tally.total("agreed") + tally.total("Trino failed")
                 wrong = judge(sql, outcome, expected, tally)
                 has_run = tally.total("agreed") + tally.total("Trino failed") > passed
@@ -149,12 +158,12 @@ def work(binaries: Path, count: int, port: int | None, seed: int) -> Tally:
     return tally
 
 
-def record(trino: Trino) -> None:
+def record(port: int) -> None:
     with RECORDED.open("w") as file:
         for seed in RECORDED_SEEDS:
-            tables = data.make(seed)
+            trino = with_tables(port, seed, data.make(seed))
             for sql in queries(seed, RECORDED_QUERIES):
-                both = [_key(seed, sql), answer(trino, tables, sql)]
+                both = [_key(seed, sql), answer(trino, sql)]
                 print(json.dumps(both, separators=(",", ":")), file=file)
 
 
@@ -172,7 +181,7 @@ def main() -> int:
     options, tally = parser.parse_args(), Tally()
     with nullcontext() if options.replay else trino_server.started() as trino:
         if trino and options.record:
-            record(trino)
+            record(trino.port)
             return 0
         first, count = options.seed, options.per_seed if trino else RECORDED_QUERIES
         seeds = (

@@ -29,11 +29,12 @@ class TrinoError(Exception):
 
 
 class Trino:
-    def __init__(self, port: int) -> None:
-        self.port, self.url = port, f"http://127.0.0.1:{port}/v1"
+    def __init__(self, port: int, schema: str = "default") -> None:
+        self.port, self.schema, self.url = port, schema, f"http://127.0.0.1:{port}/v1"
+        self.headers = HEADERS | {"X-Trino-Catalog": "memory", "X-Trino-Schema": schema}
 
     def get(self, url: str, sql: str | None = None) -> Any:
-        request = urllib.request.Request(url, sql.encode() if sql else None, HEADERS)
+        request = urllib.request.Request(url, sql.encode() if sql else None, self.headers)
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(request, timeout=PATIENCE_SECONDS) as reply:
             return json.load(reply)
@@ -90,14 +91,18 @@ def started() -> Iterator[Trino]:
         port = probe.getsockname()[1]
     with TemporaryDirectory(prefix="trino-") as folder:
         files = {
-            "jvm.config": "-Xmx2G",
+            # Each query has classes of its own, which the optimising compiler would never catch up on.
+            "jvm.config": "-Xmx2G\n-XX:TieredStopAtLevel=1\n-XX:ReservedCodeCacheSize=300M",
+            "catalog/memory.properties": "connector.name=memory",
             "node.properties": "node.environment=test\nnode.bind-ip=127.0.0.1\n"
             "node.internal-address=127.0.0.1",
             "config.properties": f"http-server.http.port={port}\n"
-            f"discovery.uri=http://127.0.0.1:{port}\nplugin.dir={folder}/plugin",
+            f"discovery.uri=http://127.0.0.1:{port}\nplugin.dir={folder}/plugin\n"
+            "task.concurrency=1\nquery.max-history=10\nquery.min-expire-age=10s",
         }
-        for name in ("etc", "plugin"):
-            Path(folder, name).mkdir()
+        for name in ("etc/catalog", "plugin"):
+            Path(folder, name).mkdir(parents=True)
+        Path(folder, "plugin/memory").symlink_to(env / "opt/trino-server/plugin/memory")
         for name, text in files.items():
             Path(folder, "etc", name).write_text(text + "\n")
         line = [str(env / "opt/trino-server/bin/launcher"), "run"]
