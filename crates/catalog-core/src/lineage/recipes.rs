@@ -1,10 +1,10 @@
 //! Which functions each bundle of a table is to have, whether it has been made or not.
 //!
 //! That follows from users' commands alone: which runs stand, what they asked for, how far they got, and
-//! what `--using` chose. Nothing here looks at what the table holds, so it cannot matter when a refresh ran.
+//! what `--using` chose. So it cannot matter when a refresh ran, unless an older run came only after one.
 //!
 //! A function reaches only blocks that its run asked for, or that its sources did not have yet. A stopped
-//! run takes no other's blocks unless it wrote them.
+//! run takes no other's blocks unless it wrote them, and an older run that comes late takes none that have its rows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -17,10 +17,13 @@ use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleSet, RunSeq};
 use crate::lineage::history::History;
 use crate::lineage::likeness::Likeness;
 use crate::lineage::reach;
+pub(crate) use crate::lineage::sets::onwards;
+use crate::lineage::sets::{covered, grouped, spans};
 use crate::state::marks::overlap;
 use crate::state::store::Typed;
+use crate::state::summaries::Extent;
 use crate::state::writers::{Recipe, Writer, hashes, is_one_build, is_one_function};
-use crate::state::{keys, load};
+use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
 #[derive(Default)]
@@ -59,10 +62,8 @@ struct Standing<'a> {
     wrote: BundleSet,
     /// With the bundles that later runs wrote whole.
     replaced: BundleSet,
-}
-
-pub(crate) fn onwards(start: u64) -> BundleSet {
-    BundleSet::covering([BlockRange { start, end: u64::MAX }])
+    /// Those that a refresh gave its function before an older run stood. That run cannot write them.
+    filled: BundleSet,
 }
 
 pub(crate) fn of(records: &dyn Records, history: &History) -> Result<Recipes> {
@@ -120,10 +121,20 @@ fn standing<'a>(
             if !recipe.is_update {
                 overwritten.clone_from(&replaced);
             }
-            runs.push(Standing { writer, recipe, wrote, replaced });
+            runs.push(Standing { writer, recipe, wrote, replaced, filled: BundleSet::default() });
         }
     }
     runs.reverse();
+    let mut latest = None;
+    for run in &mut runs {
+        let first_swap = loaded[&run.writer.run].1.first_swap;
+        if first_swap < latest && !run.is_finished() && !run.recipe.is_update {
+            let held = summaries::held(records, history.table, &summaries::every_bundle())?;
+            let is_its = |it: &&Extent| it.remade().is_some_and(|it| it.recipe == [run.writer.seq]);
+            run.filled = BundleSet::covering(held.iter().filter(is_its).map(|it| it.blocks));
+        }
+        latest = latest.max(first_swap);
+    }
     Ok(runs)
 }
 
@@ -189,7 +200,7 @@ impl<'a> Claims<'a> {
             self.take_part(run, &asked);
         }
         // An update has built on whatever its bundles had.
-        ranges(wrote).for_each(|it| self.doubts.remove(it));
+        spans(wrote).for_each(|it| self.doubts.remove(it));
         if self.wrote.is_empty() || recipe.asked.is_none() || self.touches_the_end(run) {
             self.join_patches(run, &asked);
             self.reached = self.reached.max(last);
@@ -248,9 +259,9 @@ impl<'a> Claims<'a> {
         let is_sure =
             run.is_finished() || self.recipes.iter().all(|(_, it)| self.has_function(it, run));
         if !is_sure && !recipe.is_update {
-            self.doubts.extend(ranges(&first_to_ask).map(|it| (it, run.writer.seq)));
+            self.doubts.extend(spans(&first_to_ask).map(|it| (it, run.writer.seq)));
         }
-        self.give(run, &first_to_ask.union(wrote));
+        self.give(run, &first_to_ask.union(wrote).union(&run.filled));
         if has_the_end {
             self.compare_with_the_end(run.writer.seq, end);
         }
@@ -299,7 +310,7 @@ impl<'a> Claims<'a> {
             *its = its.difference(bundles);
             !its.is_empty()
         });
-        for blocks in ranges(bundles) {
+        for blocks in spans(bundles) {
             self.doubts.remove(blocks.clone());
             self.chosen.remove(blocks.clone());
             self.recipes.insert(blocks, vec![writer.seq]);
@@ -307,7 +318,7 @@ impl<'a> Claims<'a> {
     }
 
     fn put_on_top(&mut self, update: RunSeq, bundles: &BundleSet) {
-        for blocks in ranges(bundles) {
+        for blocks in spans(bundles) {
             let on_top = |(part, beneath)| (part, [&[update][..], beneath].concat());
             self.recipes.extend(self.within(&blocks).map(on_top).collect_vec());
         }
@@ -315,7 +326,7 @@ impl<'a> Claims<'a> {
 
     /// Puts in doubt those of `bundles` whose recipe lacks the run's function.
     fn contest(&mut self, run: &Standing, bundles: &BundleSet) {
-        for blocks in ranges(bundles) {
+        for blocks in spans(bundles) {
             let others = self.within(&blocks).filter(|(_, it)| !self.has_function(it, run));
             self.doubts.extend(others.map(|(part, _)| (part, run.writer.seq)).collect_vec());
         }
@@ -329,9 +340,9 @@ impl<'a> Claims<'a> {
         if (chosen.first(), chosen.last()) != (recipe.first(), recipe.last()) {
             return;
         }
-        let open = covered(&self.doubts).union(&covered(&self.chosen)).union(overrules);
+        let open = keys_of(&self.doubts).union(&keys_of(&self.chosen)).union(overrules);
         let bundles = bundles.difference(&self.taken().difference(&open));
-        for blocks in ranges(&bundles) {
+        for blocks in spans(&bundles) {
             self.doubts.remove(blocks.clone());
             self.chosen.insert(blocks.clone(), choice);
             self.recipes.insert(blocks, chosen.clone());
@@ -351,7 +362,7 @@ impl<'a> Claims<'a> {
     }
 
     fn taken(&self) -> BundleSet {
-        covered(&self.recipes)
+        keys_of(&self.recipes)
     }
 
     fn within(&self, blocks: &Range<u64>) -> impl Iterator<Item = (Range<u64>, &[RunSeq])> {
@@ -365,28 +376,19 @@ impl<'a> Claims<'a> {
             self.recipes.remove(blocks);
         }
         let unknown = |((claimed, rival), bundles)| Unknown { bundles, claimed, rival };
-        let unknown = grouped(doubted).into_iter().map(unknown).collect();
-        let chosen = self.chosen.into_iter().map(|(Range { start, end }, choice)| {
-            (choice.clone(), BundleSet::covering([BlockRange { start, end }]))
-        });
-        Recipes { bundles: grouped(self.recipes), unknown, chosen: chosen.collect(), unfinished }
+        let unknown = grouped(doubted.into_iter()).into_iter().map(unknown).collect();
+        let chosen = self.chosen.into_iter().map(|(span, it)| (it.clone(), covered([span])));
+        Recipes {
+            bundles: grouped(self.recipes.into_iter()),
+            unknown,
+            chosen: chosen.collect(),
+            unfinished,
+        }
     }
 }
 
-fn ranges(bundles: &BundleSet) -> impl Iterator<Item = Range<u64>> {
-    bundles.ranges().iter().map(|it| it.start..it.end)
-}
-
-fn covered<T>(map: &RangeMap<u64, T>) -> BundleSet {
-    BundleSet::covering(map.iter().map(|(&Range { start, end }, _)| BlockRange { start, end }))
-}
-
-fn grouped<T: Ord>(parts: impl IntoIterator<Item = (Range<u64>, T)>) -> BTreeMap<T, BundleSet> {
-    let mut all = BTreeMap::<_, Vec<_>>::new();
-    for (Range { start, end }, key) in parts {
-        all.entry(key).or_default().push(BlockRange { start, end });
-    }
-    all.into_iter().map(|(key, its)| (key, BundleSet::covering(its))).collect()
+fn keys_of<T>(map: &RangeMap<u64, T>) -> BundleSet {
+    covered(map.iter().map(|it| it.0.clone()))
 }
 
 /// A Python function's text does not name its sources.

@@ -196,9 +196,14 @@ impl LeasedTask {
         self.finish_early(at, Some(rows), cost, true);
     }
 
-    /// Likewise for one that has no rows. That is their `digest`, if the task asks for any.
-    pub fn finish_empty(&self, at: usize, digest: Option<RowDigest>, cost: Duration) {
-        self.finish_early(at, digest, cost, false);
+    /// Likewise for one that has no rows.
+    pub fn finish_empty(&self, at: usize, cost: Duration) {
+        self.finish_early(at, self.digest_of_no_rows(), cost, false);
+    }
+
+    /// None if the task asks for no digests.
+    pub fn digest_of_no_rows(&self) -> Option<RowDigest> {
+        self.task.digests.as_ref().map(|_| RowDigest::EMPTY)
     }
 
     fn finish_early(&self, at: usize, digest: Option<RowDigest>, cost: Duration, is_spared: bool) {
@@ -231,8 +236,8 @@ impl LeasedTask {
     }
 
     pub fn note_delays(&self) {
-        if let Some(delay) = rebundle_s3::take_delays() {
-            self.say_while_live(Report::Transferred { task: self.task.id, delay });
+        if let Some(transfers) = rebundle_s3::take_transfers() {
+            self.say_while_live(Report::Transferred { task: self.task.id, transfers });
         }
     }
 
@@ -277,6 +282,11 @@ impl LeasedTask {
             store_wait_ms: millis(state.store_wait),
         });
         true
+    }
+
+    /// What is reported while it is held leaves together.
+    pub fn cork(&self) -> impl Sized + '_ {
+        self.outbox.cork()
     }
 
     pub fn beat(&self) {

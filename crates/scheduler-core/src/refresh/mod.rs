@@ -12,6 +12,7 @@
 mod apply_status;
 mod captured_names;
 mod flow;
+pub mod freshness;
 mod handover;
 mod origins;
 pub mod outcomes;
@@ -30,6 +31,7 @@ use rebundle_model::project::Seating;
 use rebundle_model::refresh::{
     Amendment, Deferral, Pass, PlanQuestion, RefreshPlan, TablePlan, Work,
 };
+use rebundle_model::stages::NOT_SPARED;
 use rebundle_model::state::{Change, Record};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
@@ -175,7 +177,7 @@ impl Refresh {
             true => self
                 .forget_functions()
                 // A stage takes production for fresh, whatever it is.
-                .chain(outcomes::save(&self.status).filter(|_| self.stage().is_none()))
+                .chain(outcomes::save(self).filter(|_| self.stage().is_none()))
                 .chain([Change::delete(unfinished), stored::put(ended, self)])
                 .collect(),
             false => vec![stored::put(unfinished, self)],
@@ -377,7 +379,7 @@ impl Refresh {
     ) -> Result<TableState, Problem> {
         let (mut stuck, before, passes) = (None, starts.runs.len(), work.len());
         for work in work {
-            let pass = match work {
+            let mut pass = match work {
                 Work::Pass(pass) => *pass,
                 Work::Amendment(amendment) => {
                     starts.amendments.push(amendment);
@@ -385,13 +387,13 @@ impl Refresh {
                 }
             };
             let (own, premise) = (&self.status.run, pass.remaking.premise);
-            let read =
-                pass.steps.iter().flat_map(|it| &it.tables).filter(|it| it.id != pass.target.id);
-            let read = Vec::from_iter(read.map(|it| (it.id, it.version)));
-            let recipe = Vec::from_iter(pass.steps.iter().map(|it| &it.run));
-            let subject = hash(&(recipe, read, premise.turn));
+            let subject = subject_of(&pass);
             let gave_way = |it: &&Begun| it.subject == subject && it.end == Some(PassEnd::GaveWay);
             let tries = self.runs.iter().filter(gave_way).count();
+            if tries > 0 {
+                // The last try may have found that some rows cannot be kept.
+                pass.same_until = 0;
+            }
             let detail = hash(&(own, &subject, &pass.bundles, premise.rows, tries));
             let run: RunId =
                 format!("{:.100}-{detail}", own.as_str()).parse().expect("it is short");
@@ -463,7 +465,7 @@ fn judge(
         |TablePlan { name: table, inputs, later, deferral, work, .. }| {
             let is_ready = |it| matches!(states[it], TableState::Fresh | TableState::Extended);
             let verdict = match inputs.iter().find(|it| states[*it] == TableState::Blocked) {
-                Some(input) => Err(Problem::conflict(format!("its source `{input}` is blocked"))),
+                Some(input) => Err(blocked_source(input)),
                 None if !inputs.iter().all(is_ready) => Ok(TableState::Waiting),
                 None => own(&table, deferral.as_ref(), work),
             };
@@ -479,6 +481,18 @@ fn judge(
         },
     );
     each.collect()
+}
+
+fn blocked_source(input: &TableName) -> Problem {
+    Problem::conflict(format!("its source `{input}` is blocked"))
+}
+
+/// Stands for its functions and their input, whatever its bundles.
+fn subject_of(pass: &Pass) -> String {
+    let read = pass.steps.iter().flat_map(|it| &it.tables).filter(|it| it.id != pass.target.id);
+    let read = Vec::from_iter(read.map(|it| (it.id, it.version)));
+    let recipe = Vec::from_iter(pass.steps.iter().map(|it| &it.run));
+    hash(&(recipe, read, pass.remaking.premise.turn))
 }
 
 fn count(table: &mut TableRefresh, runs: &[Begun]) {
@@ -517,6 +531,7 @@ impl PassEnd {
         };
         match status.errors.first() {
             _ if status.counts.superseded > 0 => Self::GaveWay,
+            _ if status.errors.iter().any(|it| it.failure.cause == NOT_SPARED) => Self::GaveWay,
             _ if status.state == RunState::Done => {
                 Self::Pass(problem("has left its bundles stale".into()))
             }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rebundle_client::Client;
-use rebundle_columnar::{Input, target_schema};
+use rebundle_columnar::{Input, prove, target_schema};
 use rebundle_model::api::tables::{TableContent, TableFiles};
 use rebundle_model::job::DataFile;
 use rebundle_model::layout::UploadKey;
@@ -19,13 +19,14 @@ use rebundle_model::schema::Columns;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BlockRange, BlockSet, Coverage, Problem, ProblemKind, TableName};
 use rebundle_sources::checksums;
+
 use serde::Serialize;
 
 use self::rewrite::Rewrite;
 use self::staging::Staging;
 use self::widen::widen;
 use crate::steps::{Progress, for_each_file};
-use crate::stores::{Content, inputs};
+use crate::stores::{Content, inputs, read_problem};
 
 /// How many versions to try, when each is replaced and collected while it is being copied.
 const VERSIONS_TO_TRY: usize = 5;
@@ -83,7 +84,14 @@ async fn copy_version(
 ) -> anyhow::Result<Exported> {
     let staging = Staging::claim(dir)?;
     let access = &client.connection().store;
-    let inputs = inputs(access, version.content.source_files(&access.bucket))?;
+    let mut files = version.content.source_files(&access.bucket);
+    let name = &version.pin.name;
+    if files.iter().any(|it| it.origin.is_unverified) && !client.table(name).await?.declared.intact
+    {
+        let unverified = files.iter_mut().filter(|it| it.origin.is_unverified);
+        unverified.for_each(|it| it.origin.needs_proof = Some(name.clone().into()));
+    }
+    let inputs = inputs(access, files)?;
     let exported = Exported {
         version: version.pin.version,
         files: inputs.len(),
@@ -117,6 +125,9 @@ async fn copy_version(
         let name = format!("{blocks}part{place:06}.parquet");
         let (files, schema, rewrite) = (staging.files(), schema.clone(), rewrite.clone());
         async move {
+            if input.file.origin.is_unverified {
+                prove(&input).await.map_err(read_problem)?;
+            }
             let file = files.make(&name, |path| File::create(path))?;
             let file = file.with_context(|| format!("cannot create {name}"))?;
             match rewrite {

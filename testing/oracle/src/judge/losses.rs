@@ -7,6 +7,7 @@
 //! - The user's word is true: a declaration, a range in a name, a manifest, or an option of `import`.
 //! - An export is whole when a bundle first reads it.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use itertools::Itertools;
@@ -46,10 +47,12 @@ impl Swap<'_> {
             return Loss::Evident(format!("the table is cut short of block {block}"));
         }
         let whole = |it: &Version| self.true_rows(it).to_vec();
-        if self.has_the_same_sole_input() || self.lost_row(&whole).is_none() {
+        if self.lost_row(&whole).is_none() {
             return Loss::None;
         }
-        if let Some(Row { block, value, .. }) = self.lost_row(&|it| self.due_rows(it)) {
+        if let Some(Row { block, value, .. }) = self.lost_row(&|it| self.due_rows(it))
+            && !self.is_an_edit_on_the_same_rows_of_one_import()
+        {
             return Loss::Evident(format!("a short export has cost row {value} in block {block}"));
         }
         let if_first_exports_are_whole = |it: &Version| match self.had_read(it) {
@@ -62,10 +65,14 @@ impl Swap<'_> {
         })
     }
 
-    /// Then only the edit can have taken a row, whatever the exports behind that input lack.
-    fn has_the_same_sole_input(&self) -> bool {
-        let inputs = [self.old, self.new].map(|it| it.making.as_ref().map(|it| &it.inputs[..]));
-        matches!(inputs, [Some([old]), Some([new])] if Rc::ptr_eq(&old.1, &new.1))
+    /// That is free, and its input has no fewer rows than before, though it may rest on two versions of the import.
+    fn is_an_edit_on_the_same_rows_of_one_import(&self) -> bool {
+        let [old, new] = [self.old, self.new].map(|it| {
+            BTreeSet::from_iter(
+                it.making.iter().flat_map(|it| &it.inputs).map(|it| Rc::as_ptr(&it.1)),
+            )
+        });
+        old == new && self.new.imports().len() == 1
     }
 
     /// One that the new rows lack because their sources were read to their lowest end.

@@ -15,10 +15,11 @@ mod standing;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use rebundle_model::api::advice::HalfRewritten;
 use rebundle_model::api::lineage::Lineage;
 use rebundle_model::api::refresh::{RefreshRequest, StaleRange};
 use rebundle_model::api::undo::Stale;
-use rebundle_model::refresh::{PlanQuestion, RefreshPlan, TablePlan};
+use rebundle_model::refresh::{PlanQuestion, RefreshPlan, Surveyed, TablePlan};
 use rebundle_model::table::TablePin;
 use rebundle_model::{BlockRange, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis};
 
@@ -28,9 +29,9 @@ pub(crate) use self::beside::made_beside;
 use self::graph::Graph;
 pub use self::standing::standings;
 use crate::commands::reservations;
-use crate::lineage::history::History;
+use crate::lineage::rows::Rows;
 use crate::lineage::{half_rewritten, stale};
-use crate::state::store::Typed;
+use crate::state::store::{Typed, at_once};
 use crate::state::{keys, load};
 use crate::{Records, Result};
 
@@ -47,11 +48,10 @@ pub fn plan(records: &dyn Records, question: &PlanQuestion) -> Result<RefreshPla
 fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Result<RefreshPlan> {
     let present = || Result::Ok(records.find(&keys::last_seq())?.unwrap_or(RunSeq(0)));
     let after = question.after.map_or_else(present, Ok)?;
-    let mut assessor = Assessor::new(records, &graph, question)?;
-    let mut tables = Vec::new();
-    for node in &graph.nodes {
-        let found = assessor.assess(node)?;
-        tables.push(TablePlan {
+    let assessor = Assessor::new(records, &graph, question)?;
+    let tables = at_once(records, &graph.nodes, |records, node| {
+        let found = &assessor.assessed[&node.table.id];
+        Ok(TablePlan {
             id: node.table.id,
             name: node.table.name.clone(),
             inputs: node.inputs().map(|it| it.name.clone()).collect(),
@@ -63,12 +63,11 @@ fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Re
             work: crate::unless_unreadable(passes::of(
                 records,
                 (question, after),
-                &assessor.imports,
+                &assessor,
                 node,
-                &found,
             ))?,
-        });
-    }
+        })
+    })?;
     let is_behind = graph
         .nodes
         .iter()
@@ -94,22 +93,17 @@ pub fn stale_beside(
     let request = RefreshRequest { tables: vec![name.clone()], ..RefreshRequest::default() };
     let question = PlanQuestion { request, at, at_work, ..PlanQuestion::default() };
     let (id, graph) = (load::table(records, name)?.id, Graph::load(records, &question)?);
-    let mut assessor = Assessor::new(records, &graph, &question)?;
-    for node in &graph.nodes {
-        let found = assessor.assess(node)?;
-        if node.table.id == id {
-            let range = |Stale { blocks: BlockRange { start, end }, reason: cause }| StaleRange {
-                start,
-                end,
-                cause,
-            };
-            let (mut causes, Company { deferral, deferred, .. }) =
-                (found.causes.clone(), &found.company);
-            causes.extend(deferral.as_ref().map(|it| (it.cause().into(), deferred.clone())));
-            return Ok(stale::listed(&causes).into_iter().map(range).collect());
-        }
-    }
-    Ok(Vec::new())
+    let Some(found) = Assessor::new(records, &graph, &question)?.assessed.remove(&id) else {
+        return Ok(Vec::new());
+    };
+    let (mut causes, Company { deferral, deferred, .. }) = (found.causes, found.company);
+    causes.extend(deferral.map(|it| (it.cause().into(), deferred)));
+    let range = |Stale { blocks: BlockRange { start, end }, reason: cause }| StaleRange {
+        start,
+        end,
+        cause,
+    };
+    Ok(stale::listed(&causes).into_iter().map(range).collect())
 }
 
 /// Likewise, whatever the time.
@@ -120,9 +114,21 @@ pub fn stale_bundles(records: &dyn Records, name: &TableName) -> Result<BundleSe
 
 /// Of every table that runs have written.
 pub fn lineage(records: &dyn Records, at: UnixMillis) -> Result<Vec<Lineage>> {
-    let tables = load::tables(records)?.into_iter().map(|it| it.name).collect();
-    let request = RefreshRequest { tables, ..RefreshRequest::default() };
-    let question = PlanQuestion { request, at, ..PlanQuestion::default() };
+    let lineage = |Surveyed { plan, sources, half_rewritten }| {
+        let TablePlan { name: table, stale, work, .. } = plan;
+        let left = half_rewritten.iter().flat_map(|it| it.bundles.ranges()).copied();
+        let (half_rewritten, blocked_by) = (BundleSet::covering(left).len(), work.err());
+        Lineage { table, sources, stale, half_rewritten, is_writable: true, blocked_by }
+    };
+    let all = survey(records, PlanQuestion { at, ..PlanQuestion::default() })?;
+    Ok(all.into_iter().map(lineage).collect())
+}
+
+/// Of the tables that the `question` names and their inputs, or if it names none, of all.
+pub fn survey(records: &dyn Records, mut question: PlanQuestion) -> Result<Vec<Surveyed>> {
+    if question.request.tables.is_empty() {
+        question.request.tables = load::tables(records)?.into_iter().map(|it| it.name).collect();
+    }
     let graph = Graph::load(records, &question)?;
     let sources = graph.nodes.iter().map(|node| {
         let names = node.inputs().chain(node.imports()).map(|it| it.name.clone());
@@ -130,12 +136,13 @@ pub fn lineage(records: &dyn Records, at: UnixMillis) -> Result<Vec<Lineage>> {
     });
     let sources = sources.collect_vec();
     let plans = plan_over(records, graph, &question)?.tables.into_iter().zip_eq(sources);
-    let lineage = |(TablePlan { name: table, stale, work, .. }, sources)| {
-        let stored = load::table(records, &table)?;
-        let left = half_rewritten::present(records, &stored, &History::load(records, stored.id)?)?;
-        let left = BundleSet::covering(left.iter().flat_map(|it| it.bundles.ranges()).copied());
-        let (half_rewritten, blocked_by) = (left.len(), work.err());
-        Ok(Lineage { table, sources, stale, half_rewritten, is_writable: true, blocked_by })
+    let surveyed = |(plan, sources): (TablePlan, _)| {
+        let stored = load::table(records, &plan.name)?;
+        let rows @ Rows { history, .. } = &Rows::present(records, &stored)?;
+        let left = half_rewritten::leftovers(rows)?.into_iter();
+        let left = left
+            .map(|it| HalfRewritten { run: history.get(it.run).run.clone(), bundles: it.bundles });
+        Ok(Surveyed { plan, sources, half_rewritten: left.collect() })
     };
-    plans.map(lineage).collect()
+    plans.map(surveyed).collect()
 }
