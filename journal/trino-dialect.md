@@ -52,7 +52,11 @@ The kernels were written from Trino's documentation and 23 probes. Of the first 
 spaces showed only in `TRY_CAST`, which gave it away. They are separate queries now, and found three more differences.
 
 On twelve new seeds, 3,000 generated queries and twenty models gave no wrong answer in any way of running them. Trino failed on 7, and 81 were
-answered only by `query`, since a run needs a block column. Trino took about a second for each on a busy machine, which is why there were no more.
+answered only by `query`, since a run needs a block column. Trino took about a second for each on a busy machine, with each query's tables as `VALUES`. With stored tables and only Java's quick compiler, it takes a tenth of that.
+
+**On 80 more seeds, 20,000 generated queries and the twenty models on each gave no wrong answer.** Of those 21,600, 20,912 agreed in every way, 642 were refused as runs,
+all but one for lack of a block column, and Trino failed on 44. Two failed here alone: a null hash as a window's only key, and `TRY_CAST('0xaa-swap' AS DOUBLE)`, which is taken for a double
+in hex. 52 seeds ran before the changes under *What it costs*, and 28 after.
 
 **Trino is wrong once.** Version 434 counts every row for `count(DISTINCT 2)`. We give 1, and the generator avoids it.
 
@@ -71,7 +75,24 @@ and wildcards in paths. The count also found two faults: a selected column named
 
 ## What it costs
 
-COSTS
+Eleven models ran beside their twins in the default dialect, over 2.7 million generated logs and their transactions. Each figure is the cluster's least CPU time of
+three runs, as a multiple of the twin's. The machine was busy, so a tenth either way is noise.
+
+| Model | At first, in a release build | Now, in a test build |
+|---|---|---|
+| Transfers; sums by token; a join to transactions | 1.02; 0.94; 1.06 | 1.04; 0.95; 0.86 |
+| A window; `max_by`; days and months; a filter on an amount | 0.96; 0.89; 1.10; 1.07 | 0.93; 0.99; 0.98; 0.86 |
+| Swaps, with `abs` of words | 1.24 | 1.04 |
+| Keys made of text | 1.79 | 0.97 |
+| Fees in decimals and doubles | 1.44 | **1.30** |
+| `TRY` that fails on two rows in five, and `greatest` | 1.51 | **1.30** |
+
+The builds differ, so the two columns are no exact comparison: a test build optimises programs less, and makes what both twins share slower. The changes were not timed one by one.
+The profile showed the walk of each row's expression, a big integer for each decimal, and a copy of each word. So a program of one call now needs no walk, decimals use 128 bits where those do,
+32-byte values become words with no copy, and `abs` of a word, `substr`, and casts of integers and bytes to text are the default dialect's own.
+What is left is one call for each row and operation, and a message for each row that fails under `TRY`. Kernels on whole columns would end both.
+
+All eleven have their twins' tests in the scan, and their class of splitting. One route also carries `topic0`, since the `CASE` that shields a conversion names it.
 
 ## What no judge saw
 

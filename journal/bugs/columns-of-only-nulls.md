@@ -8,7 +8,9 @@ A writer that infers types makes such a column text or a double. When other file
 | Have the scan skip such a column by its footer | A wrong count would then lose values without a word. The scan already casts only nulls to any type, and fails on a value |
 | **Drop the guessed type only where it clashes** | Chosen. Nothing that was accepted changes |
 
-The usual case is an append: a fee appears after a fork, and the source has called it text until then. So on a clash the earlier files' footers are read, and
-their type gives way if all count only nulls.
+## Still refused
 
-A nested column's count of nulls includes its empty lists, so it proves nothing, and such a column is still refused.
+- **An append that brings the first values,** as when a fee appears after a fork. A draft that read the earlier files' footers, and dropped their type if all counted only nulls, was
+  built and taken out again: the import was still refused with the same message, since `sources/src/listed.rs` merges the columns once more for the catalog. That merge needs the same proof.
+- **Text beside bytes.** Text says that other files' bytes are text too, so it is not counted as a clash. It should be, where the bytes have values.
+- **A nested column.** Its count of nulls includes its empty lists, so it proves nothing.

@@ -12,34 +12,18 @@ use rebundle_model::schema::SourceColumn;
 
 use crate::File;
 use crate::columns::{self, reads_as};
-use crate::stores::footer;
 
-/// The `new` files and the `earlier` columns, which are those of the `kept` files, with no type
-/// in the place of each such guess.
-pub async fn without<'a>(
+/// The `new` files, with no type in the place of each such guess. The `earlier` columns stay.
+pub fn without<'a>(
     new: &[&'a File],
     earlier: &[SourceColumn],
-    kept: &[File],
-) -> Result<(Vec<Cow<'a, File>>, Vec<SourceColumn>), Problem> {
-    let typed = || new.iter().flat_map(|it| it.contents()).filter(|it| !it.0.data_type().is_null());
+) -> Result<Vec<Cow<'a, File>>, Problem> {
+    let before = columns::schema(earlier)?;
+    let all = || new.iter().flat_map(|it| it.contents());
+    let with_values = all().filter(|it| it.1 != Content::Nulls).map(|it| it.0);
+    let by_weight = with_values.chain(before.fields()).chain(all().map(|it| it.0));
     let mut types = HashMap::new();
-    for (field, _) in typed().filter(|it| it.1 != Content::Nulls) {
-        types.entry(field.name()).or_insert(field.data_type());
-    }
-    let (before, mut earlier) = (columns::schema(earlier)?, earlier.to_vec());
-    for (column, field) in earlier.iter_mut().zip(before.fields()) {
-        let ty = field.data_type();
-        let may_be_guess = column.ty == ty.to_string() && column.csv_type.is_none();
-        if may_be_guess
-            && types.get(field.name()).is_some_and(|new| clash(ty, new))
-            && have_only_nulls(kept, field.name()).await?
-        {
-            *column = SourceColumn::new(field.name(), DataType::Null.to_string());
-        } else if !ty.is_null() {
-            types.entry(field.name()).or_insert(ty);
-        }
-    }
-    for (field, _) in typed() {
+    for field in by_weight.filter(|it| !it.data_type().is_null()) {
         types.entry(field.name()).or_insert(field.data_type());
     }
     let gives_way =
@@ -50,7 +34,7 @@ pub async fn without<'a>(
         }
         _ => Cow::Borrowed(*file),
     };
-    Ok((new.iter().map(file).collect(), earlier))
+    Ok(new.iter().map(file).collect())
 }
 
 fn clash(known: &DataType, other: &DataType) -> bool {
@@ -59,17 +43,6 @@ fn clash(known: &DataType, other: &DataType) -> bool {
         && !reads_as(other, known)
         && !reads_as(known, other)
         && rebundle_columnar::unify([("", &alone(known)), ("", &alone(other))]).is_err()
-}
-
-async fn have_only_nulls(files: &[File], column: &str) -> Result<bool, Problem> {
-    for file in files.iter().filter(|it| it.input.file.rows > 0) {
-        let footer = footer(&file.input).await?;
-        let field = footer.schema().field_with_name(column);
-        if field.is_ok_and(|it| !it.data_type().is_null()) && !footer.has_only_nulls(column) {
-            return Ok(false);
-        }
-    }
-    Ok(true)
 }
 
 impl File {

@@ -29,7 +29,7 @@ pub async fn columns(
     let DraftOptions { little_endian, raw_bytes, flags, .. } = options;
     let before = &previous.map(|previous| renamed(previous, new, options)).unwrap_or_default()[..];
     let earlier = if flags.append { before } else { &[] };
-    let (new, earlier) = &guessed_types::without(new, earlier, kept).await?;
+    let new = &guessed_types::without(new, earlier)?;
     let mut found = BTreeMap::<&String, (Content, &DataType)>::new();
     for (field, content) in new.iter().flat_map(|file| file.contents()) {
         let (most, ty) = found.entry(field.name()).or_insert((content, field.data_type()));

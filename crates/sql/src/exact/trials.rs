@@ -24,8 +24,8 @@ use crate::allowed::is_in;
 
 /// Each takes only certain constants for some argument.
 const TAKE_CONSTANTS: &str = "\
-    array_sort date_bin date_part date_trunc decode digest encode from_unixtime regexp_like
-    regexp_match to_char";
+    date_bin date_part date_trunc decode digest encode from_unixtime regexp_like regexp_match
+    to_char";
 /// Each declares that it takes any types, and does not.
 const HIDE_THEIR_TYPES: &str = "\
     to_date to_time to_timestamp to_timestamp_micros to_timestamp_millis to_timestamp_nanos

@@ -50,14 +50,12 @@ fn files_of_one_import_take_the_type_of_the_values() {
 }
 
 #[test]
-fn an_append_brings_the_first_values_or_more_nulls() {
+fn appended_nulls_take_the_type_of_the_source() {
     let cluster = with_files();
-    let [early, values, late] = ["early", "values", "late"].map(|it| both_ways(&cluster, it));
-    for way in 0..2 {
-        cluster.ok(&format!("import t {}", early[way]));
-        cluster.ok(&format!("import t {} --append", values[way]));
-        cluster.ok(&format!("import t {} --append", late[way]));
-        has_one_row_of_values(&cluster, 9);
+    for location in both_ways(&cluster, "late") {
+        cluster.ok("import t values");
+        cluster.ok(&format!("import t {location} --append"));
+        has_one_row_of_values(&cluster, 5);
         cluster.ok("drop t");
     }
 }
