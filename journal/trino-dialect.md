@@ -52,17 +52,47 @@ The kernels were written from Trino's documentation and 23 probes. Of the first 
 spaces showed only in `TRY_CAST`, which gave it away. They are separate queries now, and found three more differences.
 
 On twelve new seeds, 3,000 generated queries and twenty models gave no wrong answer in any way of running them. Trino failed on 7, and 81 were
-answered only by `query`, since a run needs a block column. Trino took about a second for each on a busy machine, which is why there were no more.
+answered only by `query`, since a run needs a block column. Trino took about a second for each on a busy machine, with each query's tables as `VALUES`. With stored tables and only Java's quick compiler, it takes a tenth of that.
+
+**On 80 more seeds, 20,000 generated queries and the twenty models on each gave no wrong answer.** Of those 21,600, 20,912 agreed in every way, 642 were refused as runs,
+all but one for lack of a block column, and Trino failed on 44. Two failed here alone: a null hash as a window's only key, and `TRY_CAST('0xaa-swap' AS DOUBLE)`, which is taken for a double
+in hex. 52 seeds ran before the changes under *What it costs*, and 28 after.
 
 **Trino is wrong once.** Version 434 counts every row for `count(DISTINCT 2)`. We give 1, and the generator avoids it.
 
 ## How much it takes
 
-Spellbook's 7,481 models were rendered with plain Jinja, which failed on 169. Of the rest, 6,844 parse and call only functions that the dialect has:
-91% of all, where the default dialect had 56%. Both are ceilings, since the models' sources have no types to check. The largest gaps were
-`format` and `toBase58`, which have been added since, and Dune's table functions and `MATCH_RECOGNIZE`, which have not.
+**Of Spellbook's 7,481 models at `cecf0fa`, 6,894 are planned whole: 92%.** They were rendered as for a full refresh, with Jinja and stand-ins for dbt's
+own macros, which failed on 4. The first count, of 91%, looked only at syntax and at functions' names, since the models' sources have no types.
 
-Programs have not been timed against their twins in the default dialect.
+So this count searched for types. A copy of the analyzer gave each table the columns that a model asks of it, guessed their types from their names, and
+changed a guess wherever that moved the first error further on. The real planner then had to take the model over empty tables of those types, down to its
+physical plan. A search that fails counts as a refusal, so for constructs this is a floor. It does not show that Dune's own types would pass, nor that a model
+has the block column that a run needs.
+
+The largest true gaps are Dune's table functions, `MATCH_RECOGNIZE`, `initcap` and `left`, `IN (SELECT ...)` in some `CASE`s, POSIX classes in patterns,
+and wildcards in paths. The count also found two faults: a selected column named `user` lost its name, and an interval had no `day`.
+
+## What it costs
+
+Eleven models ran beside their twins in the default dialect, over 2.7 million generated logs and their transactions. Each figure is the cluster's least CPU time of
+three runs, as a multiple of the twin's. The machine was busy, so a tenth either way is noise.
+
+| Model | At first, in a release build | Now, in a test build |
+|---|---|---|
+| Transfers; sums by token; a join to transactions | 1.02; 0.94; 1.06 | 1.04; 0.95; 0.86 |
+| A window; `max_by`; days and months; a filter on an amount | 0.96; 0.89; 1.10; 1.07 | 0.93; 0.99; 0.98; 0.86 |
+| Swaps, with `abs` of words | 1.24 | 1.04 |
+| Keys made of text | 1.79 | 0.97 |
+| Fees in decimals and doubles | 1.44 | **1.30** |
+| `TRY` that fails on two rows in five, and `greatest` | 1.51 | **1.30** |
+
+The builds differ, so the two columns are no exact comparison: a test build optimises programs less, and makes what both twins share slower. The changes were not timed one by one.
+The profile showed the walk of each row's expression, a big integer for each decimal, and a copy of each word. So a program of one call now needs no walk, decimals use 128 bits where those do,
+32-byte values become words with no copy, and `abs` of a word, `substr`, and casts of integers and bytes to text are the default dialect's own.
+What is left is one call for each row and operation, and a message for each row that fails under `TRY`. Kernels on whole columns would end both.
+
+All eleven have their twins' tests in the scan, and their class of splitting. One route also carries `topic0`, since the `CASE` that shields a conversion names it.
 
 ## What no judge saw
 
