@@ -18,6 +18,9 @@ class RunOptions(TypedDict, total=False):
     sources: str | Sequence[str]
     blocks: Blocks | None
     abi: StrPath | Sequence[StrPath]
+    abis_of: str
+    param: Mapping[str, str | int]
+    namespace: str
     dialect: Dialect
     block_column: str
     priority: int
@@ -183,6 +186,8 @@ class Model(TypedDict):
     added: NotRequired[int]
     removed: NotRequired[int]
     bundles_changed: NotRequired[int]
+    columns_added: NotRequired[list[str]]
+    columns_removed: NotRequired[list[str]]
 
 
 class Apply(TypedDict):

@@ -32,7 +32,7 @@ pub use commands::{
 pub use guards::staged::{Lookup, Sighting};
 pub use guards::{chains, checks, columns, erasure, redo};
 pub use lineage::{coverage, ends, inputs};
-pub use machine::{Catalog, rehearse};
+pub use machine::{Catalog, lookups_ahead, rehearse};
 pub use messages::{Action, CheckId, Event, Peer};
 pub use state::doubts::{Doubts, Renewal};
 pub use state::long_reads::{LongRead, LongReadResult, RECORDS_PER_TURN};
@@ -42,6 +42,7 @@ pub use state::retractions::{PresentFiles, Retraction};
 pub use state::sabotage::Sabotage;
 pub use state::sabotage::Sabotaged;
 pub use state::store::Records;
+pub use state::txn::only_confirms;
 pub use state::{records, summaries, thresholds, writers};
 pub use views::{fates, hashes, read, refresh, repairs, tip};
 

@@ -30,6 +30,18 @@ pub async fn credit(shared: &Shared, user: &UserName, name: &TableName) -> Resul
     credit_with(shared, user, name, 0).await
 }
 
+/// Likewise, for a read that passes over the bundles without files.
+pub async fn credit_for_files(
+    shared: &Shared,
+    user: &UserName,
+    name: &TableName,
+) -> Result<Credit> {
+    let name = name.clone();
+    let table = crate::stored::read(&shared.state, move |it| read::find_table(it, &name)).await?;
+    let files = table.map_or(0, |it| it.totals.files);
+    shared.node.answers().credit(user, files.saturating_mul(BYTES_PER_FILE)).await
+}
+
 /// With room for so many bytes more. Two credits of one user could wait for each other.
 pub async fn credit_with(
     shared: &Shared,
@@ -80,8 +92,11 @@ pub async fn files_in(
     let bundles = end.saturating_sub(start) / BUNDLE_BLOCKS + 2;
     let cost = table.map_or(0, |table| cost_of(&table, bundles));
     let build = |credit: Credit| {
-        shared
-            .read(move |it| Ok(credit.encode(read::files_in(it, (id, version), blocks, &bucket)?)))
+        shared.read(move |records| {
+            let mut files = read::files_in(records, (id, version), blocks, &bucket)?;
+            rebundle_catalog_core::checksums::demand_proofs(records, id, &mut files)?;
+            Ok(credit.encode(files))
+        })
     };
     let key = format!("files {id} {version:?} {blocks}");
     Ok(shared.node.answers().share(key, &caller.name(), cost, build).await?)

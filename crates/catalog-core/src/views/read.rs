@@ -18,8 +18,10 @@ use rebundle_model::{BlockRange, BundleId, BundleSet, JobId, Problem, RunId, Tab
 use crate::commands::checksums;
 use crate::guards::checks;
 use crate::lineage::history::{Bases, History};
+use crate::lineage::rows::Rows;
 use crate::lineage::{coverage, stale};
 use crate::state::marks::Input;
+use crate::state::paged::Cells;
 use crate::state::records::{
     Content, FinishedRun, Held, Jobs, Run, Standing, Step, StepKind, Table, TableKind,
 };
@@ -44,12 +46,9 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
     let (written, stale, made_beside) = match table.kind {
         TableKind::Imported(_) => Default::default(),
         TableKind::Target(_) => {
-            let held = summaries::current(records, &table)?;
-            let history = History::load(records, table.id)?;
-            let bases = history.bases(&held);
-            let written = written(records, &history, &bases, &held)?;
-            let stale = stale::stale(records, &table, &history, &bases)?;
-            (written, stale, super::refresh::made_beside(&history, &bases))
+            let rows @ Rows { history, bases, held, .. } = &Rows::present(records, &table)?;
+            let written = written(records, history, bases, held)?;
+            (written, stale::stale(rows)?, super::refresh::made_beside(history, bases))
         }
     };
     let (partial, blocks) = (coverage.partial(), coverage.trimmed());
@@ -67,6 +66,7 @@ pub fn detail(records: &dyn Records, name: &TableName) -> Result<TableDetail> {
         made_beside,
         checks: checks::kept(records, &table)?,
         declared: declarations(records, table.id)?,
+        types: Vec::new(),
         iceberg: None,
     })
 }
@@ -157,7 +157,7 @@ pub fn partitions(
     version: TableVersion,
     bundles: Range<BundleId>,
 ) -> Result<Vec<Held>> {
-    partitions_where(records, table, version, bundles, |_| true)
+    partitions_where(records, table, version, bundles, Cells::All)
 }
 
 /// Those of them that have files.
@@ -167,7 +167,7 @@ pub fn partitions_with_files(
     version: TableVersion,
     bundles: Range<BundleId>,
 ) -> Result<Vec<Held>> {
-    partitions_where(records, table, version, bundles, |it| !it.files.is_empty())
+    partitions_where(records, table, version, bundles, Cells::WithFiles)
 }
 
 fn partitions_where(
@@ -175,8 +175,9 @@ fn partitions_where(
     table: &Table,
     version: TableVersion,
     bundles: Range<BundleId>,
-    is_wanted: fn(&Content) -> bool,
+    cells: Cells,
 ) -> Result<Vec<Held>> {
+    let is_wanted = |it: &Content| cells == Cells::All || !it.files.is_empty();
     let (mut found, mut swapped) = (Vec::new(), BTreeSet::new());
     let mut take = |held: Option<Held>| {
         found.extend(held.filter(|it| it.content.as_ref().is_some_and(is_wanted)))
@@ -186,7 +187,7 @@ fn partitions_where(
             take(replaced);
         }
     })?;
-    keys::partitions(table.id, bundles).for_each(records, |held| {
+    keys::partitions(table.id, bundles).for_each_of(cells, records, |held| {
         take(Some(held).filter(|it| !swapped.contains(&it.job.bundle)))
     })?;
     found.sort_by_key(|held| held.job.bundle);

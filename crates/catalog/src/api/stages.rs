@@ -6,7 +6,7 @@ use axum::routing::post;
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::{Answer, Command, Edit, Result, stages};
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
-use rebundle_model::api::stages::{StageState, StageSummary};
+use rebundle_model::api::stages::{StageDetail, StageState, StageSummary};
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::project::{Stage, StagePlacing, Switch, Versions};
 use rebundle_model::{Problem, StageName, TableName};
@@ -29,6 +29,19 @@ pub async fn list_stages(
     caller: Caller,
 ) -> ApiResult<Vec<StageSummary>> {
     answer(&shared, &caller, |records| stages::list(records, now().wall)).await
+}
+
+/// Show a stage, with the ID of its last apply
+#[utoipa::path(get, path = "/api/v1/stages/{stage}", tag = "applies", params(("stage" = String, Path)),
+    responses((status = OK, body = StageDetail), (status = "default", body = Problem)))]
+pub async fn show_stage(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(name): Path<StageName>,
+) -> ApiResult<StageDetail> {
+    let detail = |it: Stage| StageDetail { summary: it.summary(), apply: it.apply };
+    answer(&shared, &caller, move |records| stages::load(records, &name, now().wall).map(detail))
+        .await
 }
 
 /// Drop an unpublished stage, with its tables
@@ -102,32 +115,34 @@ async fn at_rest(
     Ok(Json(shared.read(move |records| stages::at_rest(records, &switch, now().wall)).await?))
 }
 
-/// The guards judge production's tables in those `versions`, which the commit requires, and staged
-/// tables that only a refresh can change.
+/// Only the loop answers, since the guards may object to what a copy of this request has done.
 async fn switch(
     State(shared): State<Shared>,
     caller: Caller,
-    Json((switch, versions)): Json<(Switch, Versions)>,
+    Json((switch, versions, attempt)): Json<(Switch, Versions, u64)>,
 ) -> ApiResult<()> {
     caller.require_scheduler()?;
+    let objection = guard_all(&shared, &switch, &versions).await.err();
+    let data_bucket = shared.bucket.name.clone();
+    let checked = stages::CheckedSwitch { switch, versions, attempt, objection, data_bucket };
+    Ok(Json(shared.command_of(&caller, Command::Switch(Box::new(checked))).await.map(drop)?))
+}
+
+/// The guards judge production's tables in those `versions`, which the commit requires, and staged
+/// tables that only a refresh can change.
+async fn guard_all(shared: &Shared, switch: &Switch, versions: &Versions) -> Result<()> {
     let asked = switch.clone();
     let found = shared.read(move |records| {
         let (stage, now) = (&asked.request.stage, now().wall);
         Ok((stages::at_rest(records, &asked, now)?, stages::load(records, stage, now)?))
     });
     let (present, stage) = found.await?;
-    if stage.state() != switch.request.to && present.as_ref() == Some(&versions) {
-        let names = stage.tables.iter().map(|it| it.table.clone()).zip(stage.staged_names());
-        let guards = Vec::from_iter(names.map(|names| guard(&shared, &switch, names)));
-        stream::iter(guards).buffer_unordered(GUARDED_AT_ONCE).try_collect::<()>().await?;
-    } else if stage.state() != switch.request.to {
-        Err(Problem::outdated(&stage.name.any_table()))?;
-    } else {
-        return Ok(Json(()));
+    if stage.state() == switch.request.to || present.as_ref() != Some(versions) {
+        return Err(Problem::outdated(&stage.name.any_table()));
     }
-    let data_bucket = shared.bucket.name.clone();
-    let command = Command::Switch { switch: Box::new(switch), versions, data_bucket };
-    Ok(Json(shared.command_of(&caller, command).await.map(drop)?))
+    let names = stage.tables.iter().map(|it| it.table.clone()).zip(stage.staged_names());
+    let guards = Vec::from_iter(names.map(|names| guard(shared, switch, names)));
+    stream::iter(guards).buffer_unordered(GUARDED_AT_ONCE).try_collect().await
 }
 
 async fn guard(

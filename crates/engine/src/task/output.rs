@@ -82,6 +82,10 @@ impl Files {
         Ok(file.with_min_entries(self.min_entries.clone()))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.open.is_none() && self.closed.is_empty()
+    }
+
     pub fn held(&self) -> usize {
         self.open.iter().flat_map(FileWriter::held).sum()
     }

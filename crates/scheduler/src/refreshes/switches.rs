@@ -61,8 +61,13 @@ impl Refreshes {
         let switch = Switch { request, user: user.clone(), seq: *seq, apply: stage.apply.clone() };
         submitter.ask_about_stage::<Option<Versions>>("rest", &switch).await?;
         bearer.caller().await?;
-        self.record(&places, question, Project::of_switch(fingerprint, switch, &stage), Vec::new())
-            .await
+        self.record(
+            &places,
+            question,
+            Project::of_switch(fingerprint, switch, &stage),
+            Default::default(),
+        )
+        .await
     }
 
     async fn require_built(&self, Stage { name, apply, .. }: &Stage) -> Result<(), Problem> {
@@ -96,8 +101,8 @@ impl Refreshes {
         else {
             return Ok(false);
         };
-        let answer =
-            self.submitter.ask_about_stage("switch", &(asked.switch, asked.versions)).await;
+        let attempt = (asked.switch, asked.versions, asked.attempt);
+        let answer = self.submitter.ask_about_stage("switch", &attempt).await;
         self.change(machine, |it| it.end_switch(now().wall, answer)).await?.map(|()| true)
     }
 }
