@@ -25,7 +25,7 @@ pub enum Error {
     #[error("{key} is too large to stream: {reason}")]
     TooLarge { key: String, reason: String },
     /// This machine's disk is at fault, and not the file.
-    #[error("the columns of {key} are too many to hold, and scratch disk failed: {reason}")]
+    #[error("{key} is too large to hold, and scratch disk failed: {reason}")]
     Scratch { key: String, reason: String },
     /// The function's output does not fit its target.
     #[error(transparent)]

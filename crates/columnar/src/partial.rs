@@ -3,12 +3,16 @@
 //!
 //! It is chunks of Arrow IPC, which holds any type, and then an index of them. Rows are sorted as many at
 //! a time as fit in memory, so a place may have a chunk in each such run. Its rows keep their order.
+//!
+//! Runs whose places are all over, as hashes are, can be merged on scratch disk. A reader then finds its chunks
+//! of many runs side by side, and takes them with one request.
 
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt64Array};
-use arrow::compute::{concat_batches, interleave};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt16Array, UInt64Array};
+use arrow::compute::{cast, concat_batches, interleave};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt64Type};
 use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamDecoder;
@@ -17,16 +21,22 @@ use bytes::{Buf, BufMut, Bytes};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use rebundle_model::job::DataFile;
+use rebundle_model::stages::BUCKETS;
 use rebundle_model::{BlockRange, Problem};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::read::object::Object;
+use crate::scratch::{Frame, OpenScratch, ScratchFile};
 use crate::write::upload::{Upload, Uploaded};
 use crate::{Error, Io, Scale, unpinned, weight};
 
 /// A reader fetches up to a chunk too much at each end of its places, in each run.
 const CHUNKS_IN_RUN: usize = 256;
 const MIN_CHUNK_BYTES: usize = 32 << 10;
+/// So that a partial takes about half a gigabyte of scratch at most.
+const MERGED_RUNS: usize = 16;
+/// A chunk that is merged has no places from both sides of a multiple of this.
+const PLACES_IN_GROUP: u64 = BUCKETS.div_ceil(CHUNKS_IN_RUN as u64);
 /// The first read of a file. It has the index, and all of a small file.
 const TAIL_BYTES: u64 = 64 << 10;
 const READ_BYTES: u64 = 2 << 20;
@@ -42,7 +52,7 @@ struct Chunk {
 
 /// Nothing is visible in the store until [`Self::finish`]. Dropping the writer abandons the file.
 pub struct PartialWriter {
-    /// The rows' columns, and then their places.
+    key: String,
     schema: SchemaRef,
     memory: usize,
     run: Vec<Vec<ArrayRef>>,
@@ -52,6 +62,16 @@ pub struct PartialWriter {
     chunks: Vec<Chunk>,
     rows: u64,
     upload: Upload,
+    /// Where runs are merged, if they are.
+    scratch: Option<PathBuf>,
+    merging: Option<Merging>,
+}
+
+/// Runs that are yet to be uploaded.
+struct Merging {
+    file: OpenScratch,
+    chunks: Vec<(BlockRange, Frame)>,
+    runs: usize,
 }
 
 impl PartialWriter {
@@ -62,13 +82,12 @@ impl PartialWriter {
         memory: usize,
         io: Io,
     ) -> Result<Self, Error> {
-        let place = Arc::new(Field::new("place", DataType::UInt64, false));
-        let fields: Vec<_> = schema.fields().iter().cloned().chain([place]).collect();
         let mut upload = Upload::new(store, key, memory)?;
         upload.set_io(io);
-        let (run, order, run_bytes, chunks, rows) = Default::default();
+        let (run, order, run_bytes, chunks, rows, scratch, merging) = Default::default();
         Ok(Self {
-            schema: Arc::new(Schema::new(fields)),
+            key: key.into(),
+            schema: Arc::new(schema.clone()),
             memory,
             run,
             order,
@@ -76,7 +95,15 @@ impl PartialWriter {
             chunks,
             rows,
             upload,
+            scratch,
+            merging,
         })
+    }
+
+    /// For places that are buckets.
+    #[must_use]
+    pub fn merging_in(self, scratch: &Path) -> Self {
+        Self { scratch: Some(scratch.into()), ..self }
     }
 
     /// Takes a place for each row. Waits while the store is slow.
@@ -89,6 +116,11 @@ impl PartialWriter {
         self.run_bytes += weight(&columns, 0..places.len(), Scale::Memory) + overhead;
         self.run.push(columns);
         if self.run_bytes >= self.memory {
+            if let Some(folder) = self.scratch.as_ref().filter(|_| self.merging.is_none()) {
+                let file = ScratchFile::new_in(folder).and_then(|it| it.open());
+                let file = file.map_err(|it| scratch_error(&self.key, &it))?;
+                self.merging = Some(Merging { file, chunks: Vec::new(), runs: 0 });
+            }
             self.end_run().await?;
         }
         Ok(())
@@ -99,18 +131,45 @@ impl PartialWriter {
         order.sort_by_key(|(place, ..)| *place);
         let chunks =
             (std::mem::take(&mut self.run_bytes) / MIN_CHUNK_BYTES).clamp(1, CHUNKS_IN_RUN);
-        for rows in order.chunks(order.len().div_ceil(chunks).max(1)) {
+        let mut most = order.len().div_ceil(chunks).max(1);
+        let group = self.merging.as_ref().map_or(u64::MAX, |_| PLACES_IN_GROUP);
+        // An ordinary group is one chunk.
+        most *= if self.merging.is_some() { 2 } else { 1 };
+        let groups = order.chunk_by(|a, b| a.0 / group == b.0 / group);
+        for rows in Vec::from_iter(groups.flat_map(|it| it.chunks(most))) {
             let encoded = self.encode(&run, rows).map_err(|error| {
                 Problem::invalid(format!("rows cannot be passed to the next stage: {error}"))
             })?;
             let places = BlockRange { start: rows[0].0, end: rows[rows.len() - 1].0 + 1 };
-            let (start, crc) = (self.upload.bytes(), crc32fast::hash(&encoded));
-            self.upload.append(encoded.into_boxed_slice().into());
-            self.chunks.push(Chunk { places, bytes: start..self.upload.bytes(), crc });
-            self.upload.send(0).await?;
+            let Some(Merging { file, chunks, .. }) = &mut self.merging else {
+                self.put(places, encoded).await?;
+                continue;
+            };
+            chunks
+                .push((places, file.append(&encoded).map_err(|it| scratch_error(&self.key, &it))?));
         }
         self.rows += order.len() as u64;
+        self.merging.iter_mut().for_each(|it| it.runs += 1);
+        if self.merging.as_ref().is_some_and(|it| it.runs == MERGED_RUNS) {
+            self.merge().await?;
+        }
         Ok(())
+    }
+
+    async fn merge(&mut self) -> Result<(), Error> {
+        let Some(Merging { file, mut chunks, .. }) = self.merging.take() else { return Ok(()) };
+        chunks.sort_by_key(|(places, _)| places.start / PLACES_IN_GROUP);
+        for (places, frame) in chunks {
+            self.put(places, file.read(frame).map_err(|it| scratch_error(&self.key, &it))?).await?;
+        }
+        Ok(())
+    }
+
+    async fn put(&mut self, places: BlockRange, encoded: Vec<u8>) -> Result<(), Error> {
+        let (start, crc) = (self.upload.bytes(), crc32fast::hash(&encoded));
+        self.upload.append(encoded.into_boxed_slice().into());
+        self.chunks.push(Chunk { places, bytes: start..self.upload.bytes(), crc });
+        self.upload.send(0).await
     }
 
     fn encode(
@@ -125,16 +184,26 @@ impl PartialWriter {
             interleave(&arrays, &picks).map(|it| unpinned(&it))
         };
         let mut columns =
-            (0..self.schema.fields().len() - 1).map(pick).collect::<Result<Vec<_>, _>>()?;
-        columns.push(Arc::new(UInt64Array::from_iter_values(rows.iter().map(|it| it.0))));
-        let mut writer = StreamWriter::try_new(Vec::new(), &self.schema)?;
-        writer.write(&RecordBatch::try_new(Arc::clone(&self.schema), columns)?)?;
+            (0..self.schema.fields().len()).map(pick).collect::<Result<Vec<_>, _>>()?;
+        let places = rows.iter().map(|it| it.0);
+        let places: ArrayRef = match u16::try_from(rows[rows.len() - 1].0) {
+            Ok(_) => Arc::new(UInt16Array::from_iter_values(places.map(|it| it as u16))),
+            Err(_) => Arc::new(UInt64Array::from_iter_values(places)),
+        };
+        let place = Arc::new(Field::new("place", places.data_type().clone(), false));
+        let fields = Vec::from_iter(self.schema.fields().iter().cloned().chain([place]));
+        columns.push(places);
+        let rows = RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?;
+        let room = Vec::with_capacity(rows.get_array_memory_size());
+        let mut writer = StreamWriter::try_new(room, rows.schema_ref())?;
+        writer.write(&rows)?;
         writer.into_inner()
     }
 
     /// Stores the file. Without rows there is none.
     pub async fn finish(mut self) -> Result<Option<DataFile>, Error> {
         self.end_run().await?;
+        self.merge().await?;
         let join = |a: BlockRange, b: BlockRange| BlockRange {
             start: a.start.min(b.start),
             end: a.end.max(b.end),
@@ -162,6 +231,10 @@ impl PartialWriter {
             times: Vec::new(),
         }))
     }
+}
+
+fn scratch_error(key: &str, error: &std::io::Error) -> Error {
+    Error::Scratch { key: key.into(), reason: error.to_string() }
 }
 
 /// The rows of `files` that have one of these `places`, in order. `on_fetch` hears of each read's bytes.
@@ -258,7 +331,7 @@ impl Read {
             let Some(mut rows) = rows.transpose()?.flatten() else {
                 return Err(ArrowError::IpcError("a chunk fails its checksum".into()));
             };
-            let places = rows.remove_column(rows.num_columns() - 1);
+            let places = cast(&rows.remove_column(rows.num_columns() - 1), &DataType::UInt64)?;
             let places = places.as_primitive::<UInt64Type>().values();
             let [start, end] =
                 [wanted.start, wanted.end].map(|at| places.partition_point(|it| *it < at));

@@ -20,6 +20,7 @@ pub enum RefreshEvent {
     TakenOver,
     Ceded,
     CaughtUp,
+    FreshAfterCeding,
 }
 
 impl Scenario {

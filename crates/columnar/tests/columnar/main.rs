@@ -4,6 +4,7 @@ mod heap;
 mod hex;
 mod memory;
 mod other_tools;
+mod partial;
 mod pool;
 mod random;
 mod reader;

@@ -105,7 +105,13 @@ impl Runner {
             Some(schema) => {
                 let key =
                     format!("{}/partial", layout::attempt(run.plan.target, &lease.attempt(0)));
-                Sink::Partial(Box::new(PartialWriter::new(store, &key, schema, memory, io)?))
+                let writer = PartialWriter::new(store, &key, schema, memory, io)?;
+                let is_hashed = !function.keys().is_empty();
+                Sink::Partial(Box::new(if is_hashed {
+                    writer.merging_in(&self.scratch)
+                } else {
+                    writer
+                }))
             }
             None => {
                 let output = Output { store, io, memory, share: memory };

@@ -67,7 +67,8 @@ impl Server {
             Step::Plan(earlier) => {
                 let question = refresh.question_beside(earlier.keys());
                 let plan = planner::plan(&env.catalog_state.records, &question);
-                plan.iter().try_for_each(|it| env.oracle.planned(refresh.question(), it))?;
+                plan.iter()
+                    .try_for_each(|it| env.oracle.planned(&refresh.status().run, &question, it))?;
                 Step::Advance(earlier, plan.into())
             }
             Step::Advance(earlier, plan) => {

@@ -1,30 +1,63 @@
 //! A refresh never takes a bundle back to earlier input, and changes its function only to that of a rerun that
 //! has ceded it. What its plan calls
-//! fresh has the rows of the pinned import.
+//! fresh has the rows of the pinned import, and the function of the newest run to have settled it.
 
+use itertools::Itertools;
 use rebundle_catalog_core::records::TableKind;
 use rebundle_model::refresh::{PlanQuestion, RefreshPlan, Remaking};
 use rebundle_model::table::TablePin;
-use rebundle_model::{BundleId, JobId, RunSeq, TableId};
+use rebundle_model::{BundleId, JobId, RunId, RunSeq, TableId};
 
-use super::{Oracle, Promise, Verdict, ensure};
+use super::{Oracle, Promise, Swap, Verdict, ensure};
 use crate::refreshes::RefreshEvent;
 
+/// A refresh may leave a table as it is once it has made it from so many inputs.
+const ROUNDS: usize = 3;
+
 impl Oracle {
-    pub fn planned(&self, question: &PlanQuestion, plan: &RefreshPlan) -> Verdict {
+    pub fn planned(&mut self, id: &RunId, question: &PlanQuestion, plan: &RefreshPlan) -> Verdict {
         let mut pins = question.imports.iter().zip(&plan.imports);
         ensure!(pins.all(|(was, is)| was.version <= is.version), Promise::P7, "a pin went back");
-        for fresh in
-            plan.tables.iter().filter(|it| it.stale == 0 && !question.served.contains(&it.id))
-        {
-            let table =
-                self.tables.values().find(|it| it.name == fresh.name).expect("it exists").id;
-            for (_, swaps) in self.swaps.range((table, BundleId(0))..=(table, BundleId(u64::MAX))) {
-                let job = &swaps.last().expect("a history begins with a swap").by;
-                ensure!(self.has_read(job, &plan.imports), Promise::P7, "{job} is called fresh");
+        for table in plan.tables.iter().filter(|it| it.stale == 0).map(|it| it.id) {
+            if question.served.contains(&table) {
+                let rounds = self.rounds(id, table);
+                ensure!(rounds >= ROUNDS, Promise::P7, "{id} leaves a table after {rounds} rounds");
+                continue;
             }
+            let mut has_caught_up = false;
+            for (&(_, bundle), swaps) in
+                self.swaps.range((table, BundleId(0))..=(table, BundleId(u64::MAX)))
+            {
+                let Swap { by: job, seq, .. } = swaps.last().expect("a history begins with a swap");
+                ensure!(self.has_read(job, &plan.imports), Promise::P7, "{job} is called fresh");
+                for (run, its) in self.writers(table) {
+                    let has_ended =
+                        its.open.remaking().is_none() && !question.at_work.contains(run);
+                    let Some(own) = self.settled(run, bundle).filter(|_| has_ended) else {
+                        continue;
+                    };
+                    ensure!(
+                        *seq >= its.opened.seq,
+                        Promise::P7,
+                        "{job} is called fresh, without the function of {own}"
+                    );
+                    has_caught_up |= *seq == its.opened.seq && !self.has_committed(own);
+                }
+            }
+            self.refresh_events.extend(has_caught_up.then_some(RefreshEvent::FreshAfterCeding));
         }
         Ok(())
+    }
+
+    /// From how many inputs a refresh has made all that it meant to of a table.
+    fn rounds(&self, refresh: &RunId, table: TableId) -> usize {
+        let done = self.writers(table).into_iter().filter(|(id, run)| {
+            let is_made = |it| self.settled(id, it).is_some_and(|it| self.has_committed(it));
+            id.as_str().starts_with(&format!("{refresh}-")) && run.open.bundles.iter().all(is_made)
+        });
+        let inputs = done
+            .filter_map(|(_, it)| Some((it.source().version, it.open.remaking()?.premise.turn)));
+        inputs.unique().count()
     }
 
     /// Whether the job's input is that of these `imports`, or what its source has now.

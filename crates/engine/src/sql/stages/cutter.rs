@@ -32,6 +32,8 @@ pub struct Cutter<'a> {
     pub summaries: BTreeMap<usize, Option<LogicalPlan>>,
     /// So many of the stages bring a bundle only what its own or earlier blocks have.
     pub looking_back: usize,
+    /// Whether the query's output has a block column.
+    pub has_blocks: bool,
     /// Whether a group, a window or a limit has needed rows of several bundles.
     pub regroups: bool,
     names: usize,
@@ -150,6 +152,7 @@ impl<'a> Cutter<'a> {
             merges: BTreeMap::new(),
             summaries: BTreeMap::new(),
             looking_back: 0,
+            has_blocks: false,
             regroups: false,
             names: 0,
         }
@@ -169,6 +172,7 @@ impl<'a> Cutter<'a> {
 
     /// Cuts a whole query, whose output has its `block` in this column, if in any.
     pub fn finish(&mut self, plan: &LogicalPlan, block: Option<usize>) -> Result<()> {
+        self.has_blocks = block.is_some();
         let rows = match block {
             Some(at) if Order::of(plan) == Order::Asked => {
                 self.in_bundles(plan, pipeline::column(at))?

@@ -13,6 +13,7 @@ use itertools::Itertools;
 
 use super::cutter::{Cutter, Fragment};
 use super::{column, columns, named_as, position, project};
+use crate::sql::whole::with_inputs;
 
 /// A row's value of these only falls as other rows are left out.
 const RANKING: [&str; 3] = ["dense_rank", "rank", "row_number"];
@@ -88,10 +89,30 @@ impl Cutter<'_> {
         }
         if let Some(Ranks { column: at, most }) = ranks.filter(|_| !is_drawn(&node)) {
             // A row that is not among the first of its piece is not among the first of all.
-            let own = columns(&rows.plan);
-            rows = (rows.piecewise(|_| Ok(node.clone()))?)
-                .piecewise(|it| filter(it, column(&node, at).lt_eq(lit(most))))?
-                .piecewise(|it| project(it, own))?;
+            let (own, is_first) = (columns(&rows.plan), column(&node, at).lt_eq(lit(most)));
+            let firsts = |rows: Fragment| {
+                (rows.piecewise(|it| with_inputs(node.clone(), vec![it]))?)
+                    .piecewise(|it| filter(it, is_first.clone()))?
+                    .piecewise(|it| project(it, own.clone()))
+            };
+            let block = calls[0].params.order_by.first().filter(|it| {
+                let is_column = position(&rows.plan, &it.expr).is_some();
+                self.has_blocks && it.asc && is_column && rows.is_in_bundle_of(&it.expr)
+            });
+            let before = self.stages.len();
+            rows = self.by_hash(firsts(rows)?, keys)?;
+            let Some(block) = block else { return rows.under(&node) };
+            // First sightings go back to their own bundles at once, so each bundle's firsts summarise it.
+            if let Some(stage) = self.sender_of(&rows).filter(|it| *it == before) {
+                let (merge, _) = self.with_columns(firsts(rows.clone())?, keys)?;
+                self.summaries.insert(stage, Some(merge.plan));
+            }
+            rows = self.by_bundle(
+                rows.under(&node)?.then(|it| filter(it, is_first.clone()))?,
+                &block.expr,
+            )?;
+            self.looking_back += self.stages.len() - before;
+            return Ok(rows);
         } else if let Some(carried) = self.carry(calls, &rows)? {
             return Ok(carried);
         }

@@ -41,6 +41,15 @@ fn only_a_function_that_no_later_block_changes_looks_back() {
             ),
             (0, true),
         ),
+        (of("n") + " QUALIFY row_number() OVER w = 1", (1, true)),
+        (
+            of("n") + " QUALIFY rank() OVER (PARTITION BY id % 70 ORDER BY block_number) < 3",
+            (1, true),
+        ),
+        (
+            of("n") + " QUALIFY rank() OVER (PARTITION BY kind ORDER BY block_number DESC) = 1",
+            (0, false),
+        ),
         (of("lead(id) OVER w a"), (1, false)),
         (of("sum(n) OVER (PARTITION BY kind) a"), (1, false)),
         (of("sum(n) OVER (ORDER BY block_number DESC) a"), (1, false)),
@@ -120,6 +129,20 @@ fn few_keys_are_kept_for_long_ranges_which_a_change_or_damage_ends() {
     assert_eq!(chain.bundles_read(&plan), 2);
     assert_ne!(chain.extend(&plan, 18).1, checksum);
     chain.extend(&plan, 11);
+}
+
+#[test]
+fn first_sightings_are_merged_too() {
+    let mut chain = Chain::of_bundles();
+    let plan = chain.submit(
+        "SELECT block_number, n FROM logs WHERE n % 40 = 0 \
+         QUALIFY row_number() OVER (PARTITION BY n % 7 + block_number / 5000 * 7 ORDER BY block_number, n) = 1",
+    );
+    assert_eq!(chain.bundles_read(&plan), 18);
+    chain.ends = vec![0, 16_000];
+    // Seven keys for each five bundles. The first eight bundles are one range.
+    assert_eq!(chain.extend(&plan, 15).0, 7 * (2 + 8));
+    assert_eq!(chain.bundles_read(&plan), 1);
 }
 
 #[test]
