@@ -24,6 +24,9 @@ A large local import uploads at once, and each batch is examined as it lands. A 
 | Before | 26 | 22 | 7.4 |
 | After | 6.1 | 2.7 | 1.1 |
 
+On 800 slots, traces then took five minutes longer than logs, on one worker. One of their columns of text is null in every file, and the search for a first value, which marks hex, read
+them all: 2.2 times the bytes. A file's facts now name the columns that its statistics show to be blank. A file without statistics is still read.
+
 ## Limits
 
 A file of more than a third of a slot's memory is read twice. The last three bundles are read again for their sums, and so are a lookup's files.

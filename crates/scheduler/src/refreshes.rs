@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_model::api::refresh::{RefreshStatus, Refreshed};
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::refresh::{Pass, PlanQuestion};
@@ -429,13 +429,16 @@ impl Refreshes {
     }
 
     async fn observe(&self, machine: &Machine) -> Result<(), Problem> {
-        let (awaited, mut seen) = (machine.durable.borrow().awaited(), Vec::new());
-        for run in awaited {
+        let awaited = machine.durable.borrow().awaited();
+        // All at once, since each question waits for a turn of a busy core.
+        let see = |run: RunId| async move {
             // In this order, a run that has no status and is not kept was never recorded.
             let id = run.clone();
             let is_kept = self.core.query(move |core, _| core.keeps(&id)).await?;
-            seen.push((unless_unknown(self.runs.status(&run).await)?, run, is_kept));
-        }
+            Ok::<_, Problem>((unless_unknown(self.runs.status(&run).await)?, run, is_kept))
+        };
+        let seen: Vec<_> =
+            stream::iter(awaited).map(see).buffered(SUBMITS_AT_ONCE).try_collect().await?;
         let observe = |refresh: &mut Refresh| {
             refresh.give_way(&self.submitter.awaited_tables());
             let orders = seen.into_iter().filter_map(|(status, run, is_kept)| {

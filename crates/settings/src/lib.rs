@@ -136,7 +136,7 @@ pub struct Scheduler {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_active: Option<u32>,
     pub max_queued: u32,
-    /// Active and queued together.
+    /// Active and queued together. A refresh beside reruns needs as many again.
     pub max_runs_per_user: u32,
     /// How long a failed or cancelled run can be resumed.
     #[serde(with = "humantime_serde")]
@@ -159,8 +159,8 @@ impl Default for Scheduler {
         Self {
             lease: Duration::from_secs(10),
             max_active: None,
-            max_queued: 128,
-            max_runs_per_user: 128,
+            max_queued: 384,
+            max_runs_per_user: 256,
             run_expiry: Duration::from_hours(7 * 24),
             task_timeout: Duration::from_hours(2),
             sample_time: SAMPLE_TIME,

@@ -3,7 +3,7 @@
 //! A mark of hex only makes SQL refuse more, so a column's first values may set it. Being decimal
 //! permits a reading, so every value is checked for that.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
@@ -13,7 +13,7 @@ use rebundle_columnar::{Input, Scan, ScanOptions};
 use rebundle_model::Problem;
 use rebundle_model::api::tables::Import;
 use rebundle_model::connection::StoreAccess;
-use rebundle_model::inspection::{CheckDecimals, NotDecimal};
+use rebundle_model::inspection::{CheckDecimals, FileFacts, FileId, NotDecimal};
 use rebundle_model::schema::{ColumnKind, Columns, SourceColumn};
 use rebundle_model::table::SourceFile;
 
@@ -22,6 +22,8 @@ use crate::steps::scanning;
 use crate::stores::{inputs, read_problem};
 
 const WORD_DIGITS: usize = 64;
+/// So many files may be read in vain, after the one that settles a column.
+const MOST_AT_ONCE: usize = 256;
 
 /// The files of `import` that the `previous` version lacks.
 pub fn new_files(import: &Import, previous: Option<&Import>) -> Vec<SourceFile> {
@@ -37,11 +39,28 @@ pub fn text_columns(columns: &[SourceColumn]) -> Result<Vec<String>, Problem> {
     Ok(text.map(|it| it.name().clone()).collect())
 }
 
+/// For each examined file that has any, the columns in which it has no values.
+pub struct Blanks(HashMap<FileId, Vec<String>>);
+
+impl Blanks {
+    pub fn of(facts: &[FileFacts]) -> Self {
+        let some = facts.iter().filter(|it| !it.blank.is_empty());
+        Self(some.map(|it| (it.id.clone(), it.blank.clone())).collect())
+    }
+
+    fn cover(&self, file: &SourceFile, columns: &[FieldRef]) -> bool {
+        self.0
+            .get(&file.id())
+            .is_some_and(|blank| columns.iter().all(|it| blank.contains(it.name())))
+    }
+}
+
 /// Marks the columns of hex in a source's next version, and leaves no other kind that it claims.
 pub async fn mark_hex(
     access: &StoreAccess,
     import: &mut Import,
     previous: Option<&Import>,
+    blanks: &Blanks,
 ) -> anyhow::Result<()> {
     let new = new_files(import, previous);
     let kept = previous.filter(|_| new.len() < import.listing.files.len());
@@ -57,14 +76,16 @@ pub async fn mark_hex(
     let mut at_once = 1;
     while !open.is_empty() && files.len() > 0 {
         let of_file = |input| first_values(input, open.clone());
-        let found = scanning(files.by_ref().take(at_once).collect(), || (), of_file).await?;
+        // A column that is null everywhere would have every file read again.
+        let telling = files.by_ref().filter(|it| !blanks.cover(&it.file, &open));
+        let found = scanning(telling.take(at_once).collect(), || (), of_file).await?;
         for (name, is_hex) in found.into_iter().flatten() {
             open.retain(|it| *it.name() != name);
             for column in import.columns.iter_mut().filter(|it| is_hex && it.name == name) {
                 column.kind = Some(ColumnKind::HexText);
             }
         }
-        at_once *= 8;
+        at_once = MOST_AT_ONCE.min(at_once * 8);
     }
     Ok(())
 }

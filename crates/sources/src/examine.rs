@@ -128,6 +128,7 @@ async fn one(
         }
     };
     let folder = chains::of_folder(&file.input.file).map(Into::into);
+    let names = footer.schema().fields().iter().map(|it| it.name());
     let facts = FileFacts {
         id: Default::default(),
         bytes: file.input.file.bytes,
@@ -140,6 +141,7 @@ async fn one(
         stated: footer.block_bounds(block_column),
         held,
         counts: Some(counts),
+        blank: names.filter(|it| footer.is_blank(it)).cloned().collect(),
         read_as: known::read_as(&columns),
         has_no_copies,
     };

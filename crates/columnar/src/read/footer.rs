@@ -200,6 +200,20 @@ impl Footer {
             .fold(0, |sum: u64, bytes| sum.saturating_add(bytes.max(0) as u64))
     }
 
+    /// Whether the statistics show only nulls and empty texts in this column.
+    pub fn is_blank(&self, column: &str) -> bool {
+        let groups = self.metadata.row_groups();
+        let mut chunks =
+            self.leaves(column).flat_map(|at| groups.iter().map(move |it| it.column(at)));
+        self.constant(column).is_none()
+            && chunks.all(|chunk| {
+                chunk.statistics().is_some_and(|it| {
+                    it.null_count_opt() == u64::try_from(chunk.num_values()).ok()
+                        || it.max_is_exact() && it.max_bytes_opt().is_some_and(<[u8]>::is_empty)
+                })
+            })
+    }
+
     /// The blocks that hold every row, if the statistics prove it. They prove nothing for a file
     /// without rows, or one that may have a null or negative block.
     pub fn block_bounds(&self, column: &str) -> Option<BlockRange> {

@@ -6,6 +6,7 @@ use rebundle_model::census::Recount;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::inspection::{Abridged, CheckFooters, CheckImport, DraftImport};
 use rebundle_model::{Problem, ProblemKind};
+use rebundle_sources::digits::{Blanks, mark_hex};
 use rebundle_sources::steps::concurrently;
 use rebundle_sources::stores::{footer, inputs};
 
@@ -19,11 +20,11 @@ pub async fn check(
     question: CheckImport,
 ) -> anyhow::Result<(Abridged, Recount)> {
     let CheckImport { import, previous, flags, facts } = question;
-    let import = import.whole(previous.as_ref());
+    let (import, blanks) = (import.whole(previous.as_ref()), Blanks::of(&facts));
     let (listing, recount) =
         rebundle_sources::check_listing(store, &import, previous.as_ref(), flags, facts).await?;
     let mut import = Import { listing, ..import };
-    rebundle_sources::digits::mark_hex(store, &mut import, previous.as_ref()).await?;
+    mark_hex(store, &mut import, previous.as_ref(), &blanks).await?;
     Ok((Abridged::new(import, previous.as_ref()), recount))
 }
 

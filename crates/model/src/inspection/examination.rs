@@ -68,6 +68,9 @@ pub struct FileFacts {
     /// None for one of many unsorted shards, which then has no facts of its rows either.
     #[schema(value_type = Option<Object>)]
     pub counts: Option<RowCounts>,
+    /// The columns in which its statistics show only nulls and empty texts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blank: Vec<String>,
     /// Stands for the columns that it was read with. What follows holds only for those.
     pub read_as: u64,
     /// By itself it holds no row twice, and no two forks of a block.

@@ -1,11 +1,13 @@
 //! Workers read a large import in batches, and find all that one would.
 
 use std::fs;
+use std::sync::Arc;
 
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use futures::StreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
-use rebundle_testkit::Cluster;
+use rebundle_testkit::{Cluster, write_parquet};
 use rustix::process::Signal;
 
 use super::source_versions::{Column, INDEX, N, both_ways, logs, write_logs};
@@ -91,6 +93,38 @@ fn write_large(cluster: &Cluster, files: std::ops::Range<i64>) -> f64 {
         fs::metadata(cluster.path(format!("in/{file}.parquet"))).unwrap().len() as f64
     };
     files.map(size).sum()
+}
+
+#[test]
+fn a_column_of_text_that_is_null_or_empty_has_no_file_read_again() {
+    let cluster = Cluster::start("");
+    let size = |file: i64| {
+        let blocks = || file * 1000..(file + 1) * 1000;
+        let numbers = |value: fn(i64) -> i64| -> ArrayRef {
+            Arc::new(Int64Array::from_iter_values(blocks().map(value)))
+        };
+        let texts = |value: Option<&str>| -> ArrayRef {
+            Arc::new(StringArray::from_iter(blocks().map(|_| value)))
+        };
+        let columns = [
+            ("block_number", numbers(|it| it)),
+            ("noise", numbers(|it| it.wrapping_mul(0x2545_f491_4f6c_dd1d))),
+            ("reward", texts(None)),
+            ("error", texts(Some(""))),
+            ("late", texts((file == 90).then_some("0x12"))),
+        ];
+        let path = cluster.path(format!("in/{file}.parquet"));
+        write_parquet(&path, &RecordBatch::try_from_iter(columns).unwrap());
+        fs::metadata(path).unwrap().len() as f64
+    };
+    let size: f64 = (0..100).map(size).sum();
+    upload_folder(&cluster, "in");
+    let before = sent(&cluster);
+    cluster.ok("import traces s3://rebundle/in");
+    let read = (sent(&cluster) - before) / size;
+    assert!(read < 1.6, "{read}");
+    let table: serde_json::Value = cluster.json("table traces");
+    assert_eq!(table["columns"]["imported"][4]["kind"], "hex_text", "{table}");
 }
 
 #[test]

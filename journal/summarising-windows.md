@@ -1,0 +1,48 @@
+# Summarising windows
+
+## The problem
+
+After 2% new rows, a refresh of a running balance cost 95 to 105% of its first run. That run wrote 19 times its source to the store, since every row went through
+a partial before its window was finished, and each edge went on with all its columns.
+
+**Roofline.** A first run must read its source twice, and bring together one row for each key and bundle. A refresh must find the earlier totals of the keys that its new
+rows have. Those are spread over every range of the history, so it reads O(new + keys), and O(new) where keys are few.
+
+## The design
+
+1. **Two passes.** The first sends a *summary* of each bundle: for each key, its totals and the arguments of its edge rows. The second reads the source again, and joins the answers.
+   A key's first bundle gets no answer. Rows are written to a partial first only if they might come out otherwise a second time.
+2. **A run says which bundles it wants.** Other bundles' summaries come from [kept ranges](kept-ranges.md), merged where that leaves fewer. Of a large summary, only the keys that pass a
+   Bloom filter of the wanted bundles' keys are sent on. This also serves `--blocks` and repairs.
+3. **A refresh spares old bundles** if the cutter has made every stage from a window that only looks back, and the catalog finds no change in the input up to them. The scheduler
+   gives each the digest that it has, and it is committed as unchanged. If that fails, as for a lost file, the refresh tries again and spares none.
+4. **A partial's runs are merged** on scratch, sixteen at a time, so that a reader makes one request where it made sixteen.
+
+First sightings (`QUALIFY row_number() ... = 1`) take the same path: each piece's first rows are their summary.
+
+Both passes must put the same rows at a bundle's edges, even where the order ties. Sorts that spill are not stable, so rows are numbered as they are read, and that number breaks ties.
+Breaking them by the rows' values would have been cheaper, but `ORDER BY block_number` would no longer follow the files.
+Sums of doubles are never merged, so a refresh adds them in the order that a new build does.
+
+## What was weighed
+
+None of these was built.
+
+| Option | Why not |
+|---|---|
+| Keep nothing, and read the old source through the filter | An estimated 20% of a first run, and more where a function decodes events |
+| A checkpoint for each range of keys | If one is lost, its task needs every bundle. Ranges of bundles mend themselves |
+| Stand for a key by a 128-bit hash | It halves a summary, but anyone can choose addresses. A hash that resists that costs as much as it saves |
+| Make only the new bundles stale | Then nothing is committed for old ones. But reorgs, forks, repairs and half-rewritten tables all go by "read whole", and each would need a prefix |
+
+## Figures
+
+FIGURES
+
+## What stands in the way
+
+- With about as many keys as rows, a refresh reads all summaries. That does not shrink as the history grows. An index by key would, but only for a few hundred new keys.
+- Each spared bundle is still a commit, and a look at its file.
+- A window that is ordered by a time is computed in full, since nothing proves that times rise with blocks. So is one that looks ahead, and any after a change to a lookup.
+- A `lag` over a join or a union, or a window over another's result, spares its old bundles but keeps no summaries.
+- A total by holder has no bundles to spare. Its whole table is written again.
