@@ -16,18 +16,22 @@ use std::rc::Rc;
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleId, BundleSet, TableId};
+use rebundle_model::{BundleId, BundleSet, RunId, TableId};
 
-use super::complete::{Censuses, Flaw};
+use super::complete::Censuses;
 use super::fewer::Fewer;
 use super::import::{Import, KnownImports};
 use super::reasons::Reasons;
 use crate::lineage::making::{self, Made, Making, Source};
+use crate::lineage::pinned::Pinned;
+use crate::lineage::run_input::RunInput;
+use crate::lineage::survey;
 use crate::state::provenance::{Holes, Provenance};
 use crate::{Records, Result};
 
 /// The rows that a run would write, or that a publish would bring.
 pub struct NewRows {
+    pub target: TableId,
     pub making: Making,
     pub behind: Rc<Provenance>,
     pub holes: Holes,
@@ -65,9 +69,50 @@ pub enum Verdict {
 }
 
 impl NewRows {
+    /// Of these `functions` on that `input`, for a `target`.
+    pub fn of(
+        target: &Pinned,
+        input: &RunInput,
+        functions: Vec<String>,
+        behind: Provenance,
+    ) -> Result<Self> {
+        let (target, bundles) = (target.id(), input.bundles.clone());
+        let (making, behind) = (Making::planned(functions, input, target), behind.into());
+        Ok(Self { target, making, behind, holes: input.holes()?, bundles })
+    }
+
+    /// With their survey. That may read a census of each bundle, and so is spared where no rows of the `target` could
+    /// need it. The sources of a refresh do not lag.
+    pub fn surveyed(mut self, target: &Pinned, is_refresh: bool) -> Result<Rc<Self>> {
+        let (records, imports) = (target.records, self.behind.read.ids());
+        if self.making.sources.keys().all(|it| imports.contains(&it.id))
+            && self.behind.spanned.is_empty()
+        {
+            return Ok(self.into());
+        }
+        let (makers, mut is_repeat) = (making::makers(target, &self.bundles)?, true);
+        for (run, own) in &makers {
+            let sides = [&Provenance::of_run(records, run)?, &*self.behind];
+            for old in Made::by(records, run)?.iter().filter(|it| it.bundles.intersects(own)) {
+                is_repeat = is_repeat
+                    && self.repeat(old, &old.answering_sources(records, target.id(), sides)?);
+            }
+        }
+        let behind = Rc::make_mut(&mut self.behind);
+        if !(makers.is_empty() || is_repeat && is_refresh) {
+            behind.survey =
+                survey::of_sources(records, &self.making, &self.bundles, &self.holes.missing)?;
+        }
+        if !is_repeat {
+            behind.survey.vouched = survey::vouched(records, &behind.spanned)?;
+        }
+        Ok(self.into())
+    }
+
     /// Whether they only repeat, with the same `sources`, how the `old` ones were made.
-    pub fn repeat(making: &Making, old: &Made, sources: Option<&BTreeSet<Source>>) -> bool {
-        making.has_functions_of(&old.making) && sources.is_some_and(|it| making.has_sources(it))
+    fn repeat(&self, old: &Made, sources: &Option<BTreeSet<Source>>) -> bool {
+        self.making.has_functions_of(&old.making)
+            && sources.as_ref().is_some_and(|it| self.making.has_sources(it))
     }
 
     /// Whether one import is `behind` them and behind the `recorded` rows, and no table between lags.
@@ -79,44 +124,48 @@ impl NewRows {
 }
 
 impl Replacement {
-    /// None if all those bundles are free, whatever their imports hold.
-    pub fn of(
+    /// For each way in which a `maker`'s bundles were made, unless those are free whatever their imports hold.
+    pub fn all(
         (records, known): (&dyn Records, &KnownImports),
-        target: TableId,
         new: &Rc<NewRows>,
-        (old, recorded): (&Made, &Rc<Provenance>),
-    ) -> Result<Option<Self>> {
-        let sources = old.answering_sources(records, target, [recorded, &new.behind])?;
-        if NewRows::repeat(&new.making, old, sources.as_ref()) && new.behind.survey.lags.is_empty()
-        {
-            return Ok(None);
+        (maker, recorded): (&RunId, &Rc<Provenance>),
+    ) -> Result<Vec<(BundleSet, Rc<Self>)>> {
+        let mut found = Vec::new();
+        if NewRows::have_sole_import(&new.behind, recorded) {
+            return Ok(found);
         }
-        let now = match &sources {
-            Some(it) if new.making.has_sources(it) => None,
-            Some(it) => Some(making::behind(records, it, &new.making, &new.bundles)?),
-            None => Some(Provenance::clone(recorded)),
-        };
-        let all =
-            [&*new.behind, &**recorded].into_iter().chain(&now).flat_map(Provenance::all_imports);
-        let mut imports = BTreeMap::new();
-        for (id, name, dataset, _) in all {
-            imports.insert(id, known.get(records, id, name, dataset.is_some())?);
+        for old in Made::by(records, maker)? {
+            let sources = old.answering_sources(records, new.target, [recorded, &new.behind])?;
+            if new.repeat(&old, &sources) && new.behind.survey.lags.is_empty() {
+                continue;
+            }
+            let now = match &sources {
+                Some(it) if new.making.has_sources(it) => None,
+                Some(it) => Some(making::behind(records, it, &new.making, &new.bundles)?),
+                None => Some(Provenance::clone(recorded)),
+            };
+            let (all, mut imports) =
+                ([&*new.behind, &**recorded].into_iter().chain(&now), BTreeMap::new());
+            for (id, name, dataset, _) in all.flat_map(Provenance::all_imports) {
+                imports.insert(id, known.get(records, id, name, dataset.is_some())?);
+            }
+            for id in new.behind.survey.replacers.values() {
+                imports.extend(known.living(records, *id)?.map(|it| (*id, it)));
+            }
+            let mut it = Self {
+                is_unchanged: new.making.has_functions_of(&old.making),
+                new: new.clone(),
+                recorded: recorded.clone(),
+                read_before: old.making.sources,
+                sources,
+                now,
+                imports,
+                fewer_of_whole: None,
+            };
+            it.fewer_of_whole = it.fewer_of_whole(records)?;
+            found.push((old.bundles, it.into()));
         }
-        for id in new.behind.survey.replacers.values() {
-            imports.extend(known.living(records, *id)?.map(|it| (*id, it)));
-        }
-        let mut it = Self {
-            is_unchanged: new.making.has_functions_of(&old.making),
-            new: new.clone(),
-            recorded: recorded.clone(),
-            read_before: old.making.sources.clone(),
-            sources,
-            now,
-            imports,
-            fewer_of_whole: None,
-        };
-        it.fewer_of_whole = it.fewer_of_whole(records)?;
-        Ok(Some(it))
+        Ok(found)
     }
 
     /// It needs the `censuses` that [`Self::needs`] names.
@@ -134,24 +183,25 @@ impl Replacement {
         if let Some(fewer) = self.fewer(records, bundle)? {
             return Ok(Verdict::Fewer(fewer));
         }
-        let Sides { new, recorded, now } = self.sides(bundle);
-        let is_on_old_imports = new == now || new == recorded;
-        if is_on_old_imports && (self.is_unchanged || new.len() == 1) {
+        let sides @ Sides { new, recorded, now } = &self.sides(bundle);
+        if self.is_free_on_old_imports(sides) {
             return Ok(Verdict::Free);
         }
-        let mut reasons = Reasons::default();
-        for (import, flaw) in self.flaws(bundle, censuses) {
-            match flaw {
-                Flaw::Unvouched => reasons.add_unvouched(&self.imports[&import]),
-                Flaw::Outdated(lag) => reasons.add_outdated(self.remedy(lag)),
-            }
-        }
-        let comers = new.iter().filter(|it| !now.contains(it) && !recorded.contains(it));
-        for (comer, goer) in iproduct!(comers, self.goers(&now, &new)) {
-            let [comer, goer] = [comer, &goer].map(|it| &self.imports[it]);
-            if comer.is_second_export_of(goer) {
-                reasons.add_second_export(comer, goer);
-            }
+        let is_on_old_imports = new == now || new == recorded;
+        let mut reasons = self.flaws(bundle, censuses);
+        let second_exports = |old: &BTreeSet<TableId>| {
+            let pairs = iproduct!(new.difference(old), self.goers(old, new));
+            pairs
+                .filter(|(a, b)| self.imports[a].is_second_export_of(&self.imports[b]))
+                .map(|it| (*it.0, it.1))
+                .collect_vec()
+        };
+        // An update keeps the recorded imports behind its rows, whatever its table's sources have moved to.
+        let may_stay = second_exports(recorded).is_empty();
+        for (comer, goer) in
+            second_exports(now).iter().filter(|it| !(may_stay && recorded.contains(&it.0)))
+        {
+            reasons.add_second_export(&self.imports[comer], &self.imports[goer]);
         }
         // Rows that have come since the submit may be of any chain.
         let is_unseen = |it: &TableId| !new.contains(it) && !chains.compared.contains(it);
@@ -163,15 +213,20 @@ impl Replacement {
         })
     }
 
-    /// Whether [`Self::judge`] may ask which imports are complete.
-    pub fn asks_for_proof(&self, bundle: BundleId) -> bool {
-        let Sides { new, recorded, now } = self.sides(bundle);
-        !((new == now || new == recorded) && (self.is_unchanged || new.len() == 1))
+    /// By the first two cases, which ask of no import whether it is complete.
+    pub fn is_free_on_old_imports(&self, Sides { new, recorded, now }: &Sides) -> bool {
+        (new == now || new == recorded) && (self.is_unchanged || new.len() == 1)
     }
 
-    fn sides(&self, bundle: BundleId) -> Sides {
-        let new =
-            BTreeSet::from_iter(self.new.behind.imports_at(bundle).map(|it| self.stand_in(it)));
+    pub fn sides(&self, bundle: BundleId) -> Sides {
+        // A source that is out of date has not taken the replacement, whose values may be other ones.
+        let lags = &self.new.behind.survey.lags;
+        let is_outdated =
+            |id| lags.iter().any(|it| it.import == id && it.outdated.contains(bundle));
+        let each = self.new.behind.imports_at(bundle);
+        let new = BTreeSet::from_iter(
+            each.map(|it| if is_outdated(it) { it } else { self.stand_in(it) }),
+        );
         // One that is declared to replace an old import is that import. The way back is a move like any other.
         let as_new = |old: TableId| {
             let replacer = new.iter().find(|it| self.imports[*it].replaces.contains(&old));
@@ -182,7 +237,10 @@ impl Replacement {
             Some(it) => it.imports_at(bundle).map(as_new).collect(),
             None => new.clone(),
         };
-        // Its sources may no longer reach this bundle.
+        // Some of its sources, or all, may no longer reach this bundle.
+        let behind = self.now.iter().flat_map(Provenance::all_imports).map(|it| it.0);
+        let sources = self.sources.iter().flatten().map(|it| it.id).filter(|_| self.now.is_some());
+        now.extend(behind.chain(sources).map(as_new).filter(|it| recorded.contains(it)));
         if now.is_empty() {
             now.clone_from(&recorded);
         }
@@ -211,7 +269,7 @@ impl Replacement {
 }
 
 /// The imports behind one bundle.
-struct Sides {
+pub struct Sides {
     new: BTreeSet<TableId>,
     recorded: BTreeSet<TableId>,
     now: BTreeSet<TableId>,

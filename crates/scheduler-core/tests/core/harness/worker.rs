@@ -9,8 +9,8 @@ use rebundle_model::inspection_link::{Encoded, Inspected};
 use rebundle_model::job::DataFile;
 use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{
-    Ending, Failure, Hello, Holding, Progress, Report, SpanResult, Staged, StoreDelay, Task,
-    ToScheduler, ToWorker,
+    Ending, Failure, Hello, Holding, Progress, Report, SpanResult, Staged, Task, ToScheduler,
+    ToWorker, Transfer, Transfers,
 };
 use rebundle_model::{AttemptId, JobId, RunId, Span, WorkerId, layout};
 use rebundle_scheduler_core::LinkId;
@@ -34,8 +34,10 @@ pub struct Functions {
     pub lead_in_ms: Box<dyn Fn(u64) -> u64>,
     /// The positions that it claims before that wait, which then counts as one for the store.
     pub first_step: Option<u64>,
-    /// What a running task says of its transfers at each heartbeat, by its bundle.
+    /// What a task says of its transfers at each heartbeat, by its bundle.
     pub store_delay_ms: Box<dyn Fn(u64) -> Option<u64>>,
+    /// The size of every other of those, which takes a second more for each megabyte.
+    pub transfer_bytes: Box<dyn Fn(u64) -> u64>,
     /// How an attempt ends in place of reporting, given whether its task is shared.
     pub fate: Box<Fate>,
     /// Whether a job copies its rows, or gives none.
@@ -54,6 +56,7 @@ impl Default for Functions {
             lead_in_ms: Box::new(|_| 0),
             first_step: None,
             store_delay_ms: Box::new(|_| None),
+            transfer_bytes: Box::new(|_| 0),
             fate: Box::new(|_, _| None),
             gives_rows: Box::new(|_| true),
             row_digest: None,
@@ -274,11 +277,21 @@ impl Worker {
                 store_wait_ms: held.store_wait as u64,
             };
             let started = self.held.iter().filter(|held| held.started.is_some());
-            self.outbox.push(ToScheduler::Heartbeat(started.clone().map(progress).collect()));
-            self.outbox.extend(started.filter_map(|held| {
-                let mean_ms = (functions.store_delay_ms)(held.task.bundle.0)?;
-                let (task, delay) = (held.task.id, StoreDelay { mean_ms, transfers: 4 });
-                Some(ToScheduler::Report(Report::Transferred { task, delay }))
+            self.outbox.push(ToScheduler::Heartbeat(started.map(progress).collect()));
+            self.outbox.extend(self.held.iter().filter_map(|held| {
+                let ms = (functions.store_delay_ms)(held.task.bundle.0)?;
+                let bytes = (functions.transfer_bytes)(held.task.bundle.0);
+                let sample = [bytes, 0].map(|bytes| Transfer {
+                    bytes,
+                    ms: ms + bytes / 1000,
+                    has_ended: true,
+                });
+                // Its input comes evenly, in the time that a task takes now.
+                let rows = held.task.inputs[0].iter().map(|file| file.rows).sum::<u64>();
+                let task_ms = (functions.lead_in_ms)(held.task.bundle.0).max(1);
+                let moved_bytes = rows * ROW_BYTES * HEARTBEAT_MS / task_ms;
+                let transfers = Transfers { sample: sample.repeat(2), moved_bytes };
+                Some(ToScheduler::Report(Report::Transferred { task: held.task.id, transfers }))
             }));
         }
         let finishes = self.held.iter().take(self.slots).map(|held| {
