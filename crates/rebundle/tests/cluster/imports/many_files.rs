@@ -99,15 +99,15 @@ fn write_large(cluster: &Cluster, files: std::ops::Range<i64>) -> f64 {
 fn a_column_of_text_that_is_null_or_empty_has_no_file_read_again() {
     let cluster = Cluster::start("");
     let size = |file: i64| {
-        let blocks = || file * 1000..(file + 1) * 1000;
+        let rows = || file * 10_000..(file + 1) * 10_000;
         let numbers = |value: fn(i64) -> i64| -> ArrayRef {
-            Arc::new(Int64Array::from_iter_values(blocks().map(value)))
+            Arc::new(Int64Array::from_iter_values(rows().map(value)))
         };
         let texts = |value: Option<&str>| -> ArrayRef {
-            Arc::new(StringArray::from_iter(blocks().map(|_| value)))
+            Arc::new(StringArray::from_iter(rows().map(|_| value)))
         };
         let columns = [
-            ("block_number", numbers(|it| it)),
+            ("block_number", numbers(|it| it / 10)),
             ("noise", numbers(|it| it.wrapping_mul(0x2545_f491_4f6c_dd1d))),
             ("reward", texts(None)),
             ("error", texts(Some(""))),
