@@ -22,5 +22,5 @@ Rows are kept only if they are under a quarter of their input. Otherwise the cac
 
 ## Not done
 
-- Totals by holder and running balances give as many states as rows, and are computed anew. They need only each range's totals by key to be shuffled, and old bundles to be spared by the proof that a plan looks back.
+- Totals by holder give as many states as rows, and are computed anew. Running balances have [their own design](summarising-windows.md).
 - A change to any lookup ends all ranges. The [witness](sparing-bundles.md) could spare them.

@@ -79,3 +79,30 @@ an earlier refresh owes a table that work, later ones make only its new blocks, 
 | Fill no bundle while an older run may come | A reservation names no table, and a cancelled run can be resumed for ever |
 
 Letting the judge accept the unmarked bundle, and changing nothing else, had only moved the failure to the next refresh.
+
+## Speed
+
+With 100 tables of 6,000 bundles and the store 25 ms away, a refresh during their reruns took 59 s, of which two plans took 50. The catalog's cores were idle. Commits keep pushing
+its state out of the cache, and a plan read a dozen records of each table, one after another. A plan now reads up to 64 tables at once.
+
+Each figure is one run, on eight cores of a loaded machine. Every table's rows were right.
+
+| Tables, bundles | Change | Idle, s | During their reruns, s |
+|---|---|--:|--:|
+| 100 of 6,000 | Before | 4.0 to 4.6 | 59 |
+| | Tables are planned at once | 3.5 to 4.0 | 31 |
+| | And one user may have 256 runs, not 128 | 3.8 to 4.6 | 35 |
+| 6 of 144,000 | Both | 2.1 to 2.6 | 8.0 |
+
+With 128, the refresh got 28 runs at a time, and 44 tables still lacked their new blocks when the reruns ended. With 256, all had them after 12 s. But the command returned only after the reruns had ended, and their
+fix had caught up. The likely cause is that the refresh asked the busy core about each run in turn. It now asks about all at once, which has not been timed. Nor have 100 tables of 144,000.
+
+## Open
+
+Of the oracle's seeds 2000000200 to 2000002199, eleven fail. None shows a wrong row that `stale` does not list.
+
+| Seeds, less 2,000,000,000 | What happens |
+|---|---|
+| 215, 887, 1443, 1629, 1689, 1835, 2037, 2161 | Only an import that a table reads whole has a reorg. The table waits for the rerun, as for any change to such an import, and the judge wants it at once. The judge should ask only about the imports that it reads by bundle |
+| 431, 2010 | A rerun's only bundle grows beside it. The shrink guard counts the grown rows, though the rerun cedes them, and refuses. `shrink::release` should count a ceded bundle on neither side |
+| 1121 | After a reorg, a refresh is refused for losing rows to what may be a second export |

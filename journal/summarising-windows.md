@@ -37,7 +37,26 @@ None of these was built.
 
 ## Figures
 
-FIGURES
+`bench/run totals --cores 4 --repeats 1`, on cores of their own of a machine with a load of 80 to 120. One run each, so distrust differences under a fifth. Every answer equalled DuckDB's.
+These are of steps 1 to 3. Neither step 4 nor first sightings have been timed.
+
+| First run of 5 million rows | Before: s, CPU s | After | DuckDB, in those two runs, s |
+|---|--:|--:|--:|
+| `balances` | 3.20, 8.5 | 2.12, 6.3 | 2.53, 2.74 |
+| `lag` | 1.43, 3.4 | 1.14, 3.5 | 1.48, 0.94 |
+| `one_key` | 0.92, 2.3 | 0.65, 1.7 | 0.60, 0.65 |
+
+| 10 million rows, `--refresh` | First run: s, CPU s | Refresh | Its share of the CPU | DuckDB, s |
+|---|--:|--:|--:|--:|
+| `balances` | 4.66, 14.1 | 1.10, 2.32 | 16% | 6.13 |
+| `lag` | 2.95, 9.0 | 0.46, 0.59 | 7% | 2.81 |
+| `one_key` | 1.62, 4.4 | 0.36, 0.41 | 9% | 1.53 |
+
+So `balances` misses the aim of 10%. Nine in ten of a bundle's rows have a key of their own there, so its summaries are not merged, and all are read. A first run's profile is flat: no function has 5% of the slots' time.
+Step 4 made 2 requests of 20 in its test.
+
+The first build kept nothing of a `lag`, and spared nothing: numbering the rows as they are read was a window without the block among its keys, which ended the proof that rows stay in their bundles.
+Every answer was still right, so only a test of what is kept showed it.
 
 ## What stands in the way
 
