@@ -5,6 +5,7 @@
 
 mod batches;
 mod control;
+mod kept_files;
 mod looks;
 mod pace;
 mod queue;
@@ -13,12 +14,15 @@ mod settle;
 use std::time::Duration;
 
 use rebundle_model::Tick;
-use rebundle_model::catalog_link::{Reply, ReplyBody, Request, RequestBody, RequestId};
+use rebundle_model::catalog_link::{
+    MAX_CALLS_PER_REQUEST, Reply, ReplyBody, Request, RequestBody, RequestId, Rider,
+};
 
 use crate::{Action, Rare, Scheduler};
 pub(crate) use batches::Limit;
 use batches::Quota;
 use control::Control;
+use kept_files::KeptFiles;
 use looks::Looks;
 use pace::Pace;
 use queue::CommitQueue;
@@ -29,6 +33,7 @@ pub(crate) struct CatalogLink {
     pub queue: CommitQueue,
     pub quota: Quota,
     looks: Looks,
+    kept_files: KeptFiles,
     pub control: Control,
     /// Under a tight pace the two kinds of request take turns, so that neither starves.
     control_went_last: bool,
@@ -42,6 +47,7 @@ impl CatalogLink {
             queue: CommitQueue::default(),
             quota: Quota::new(now),
             looks: Looks::default(),
+            kept_files: KeptFiles::default(),
             control: Control::default(),
             control_went_last: false,
         }
@@ -53,6 +59,7 @@ impl Scheduler {
         self.seal_restores();
         self.spare_bundles();
         self.ask_for_looks();
+        self.ask_to_prepare();
         let queue = &self.catalog.queue;
         let may_hurry = queue.backlog() > 0 && !self.catalog.quota.is_limited(self.now.tick);
         let mut ending = self.runs.values().filter(|run| run.awaits_only_outcomes()).peekable();
@@ -77,11 +84,11 @@ impl Scheduler {
             let jobs_go =
                 jobs == Some(due) && (self.catalog.control_went_last || control != Some(due));
             self.catalog.control_went_last = !jobs_go;
-            let id = RequestId { epoch: self.epoch, serial: self.next_serial() };
+            let id = self.next_request_id();
             let request = if jobs_go {
-                self.next_batch(id).map(|body| Request { id, body })
+                self.next_batch(id, MAX_CALLS_PER_REQUEST).map(|body| Request { id, body })
             } else {
-                Some(self.next_control(id))
+                Some(self.control_request(id))
             };
             if let Some(Request { id, body }) = request {
                 let jobs = match &body {
@@ -94,6 +101,25 @@ impl Scheduler {
                 self.time_out_batches(hurry);
             }
         }
+    }
+
+    fn next_request_id(&mut self) -> RequestId {
+        RequestId { epoch: self.epoch, serial: self.next_serial() }
+    }
+
+    /// The calls ride with commits, if those are waiting for the catalog too.
+    fn control_request(&mut self, id: RequestId) -> Request {
+        let (id, calls) = self.next_control(id);
+        if self.fills_control_requests()
+            && let outer = self.next_request_id()
+            && let Some(RequestBody::Jobs { commits, asks, seen, .. }) =
+                self.next_batch(outer, MAX_CALLS_PER_REQUEST - calls.len())
+        {
+            self.out.count(Rare::CallsRodeWithJobs);
+            let rider = Some(Rider { id, calls });
+            return Request { id: outer, body: RequestBody::Jobs { commits, asks, seen, rider } };
+        }
+        Request { id, body: RequestBody::Control(calls) }
     }
 
     pub(crate) fn on_reply(&mut self, Reply { id, body, lookup_ms, queue_ms }: Reply) {
