@@ -140,8 +140,8 @@ fn first_sightings_are_merged_too() {
     );
     assert_eq!(chain.bundles_read(&plan), 18);
     chain.ends = vec![0, 16_000];
-    // Seven keys for each five bundles. The first eight bundles are one range.
-    assert_eq!(chain.extend(&plan, 15).0, 7 * (2 + 8));
+    // Seven keys for each five bundles. The first eight are one range, and the wanted one has two pieces.
+    assert_eq!(chain.extend(&plan, 15).0, 7 * (2 + 7 + 2));
     assert_eq!(chain.bundles_read(&plan), 1);
 }
 
