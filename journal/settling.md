@@ -9,7 +9,7 @@ round trips to the store.
 |---|--:|---|
 | A dozen reruns, with 350 requests a minute | 2,917 a second | 500 jobs a request. Asking again after 2% of lost replies leaves 2,859, and every other request takes 500 more |
 | A hundred mostly empty reruns | 21,000 a second before, 36,000 now | The scheduler's one loop, at 48 µs a job and now 28. The catalog's went from 39 to 23 |
-| An idle small run, with the store 25 ms away | 1.0 s | 37 round trips in a row, from 50. Eleven write Iceberg's metadata, which a command waits for, and four read tokens |
+| An idle small run, with the store 25 ms away | 1.0 s | About 37 round trips in a row, from 50. Eleven write Iceberg's metadata, which a command waits for, and four read tokens |
 | A takeover | 3.5 s | Three polls of the lease, and about 100 round trips to open the state |
 
 ## The changes
@@ -49,6 +49,30 @@ standby can have claimed it. The answer waits for both, as ever. With a clock th
 | The dozen, without the limit on requests | 3,726 | 4,439 |
 | The dozen, choked | 2,187 | 2,386 |
 | An idle small run, s | 1.34 to 1.52 | 1.02 to 1.09 |
+
+That build lacked the wait for first files and the shorter search. With them, on a virtual machine with 32 AMD EPYC cores and 64 slots, once each, and with no run of the build before:
+
+| | Measured | Aim |
+|---|--:|--:|
+| `--bundles 14000 busy`: first runs and reruns, bundles a second | 62,060, 34,910 | 25,000 |
+| State for each of those jobs, with garbage, bytes | 47, 139 | 50: **missed** by reruns |
+| A small run beside the reruns: median and worst, s | 4.5, 5.2 | 3: **missed** |
+| From a kill to 4,000 more commits: catalog and scheduler, s | 8.2, 7.6 | 6: **missed** |
+| `--bundles 42000 reruns`, choked | 2,714 | 2,750: **missed** |
+| A small run meanwhile | 3.6, 7.7 | 3: **missed** |
+| The same without the limit | 4,322 | 8,000: **missed** |
+| A small run meanwhile | 7.8, 12.2 | 3: **missed** |
+| An idle small run, s | 1.08 | 0.7: **missed** |
+| The peaks of the catalog and the scheduler, MB | 1,158, 417 | 2 GiB |
+
+The rows of these reruns were right. Our own time limit ended the benchmarks before the check after the takeovers, the unchanged pass and `gray`'s slow lookups. Those last
+were at 24% of the calm rate before the wait for first files, on 1,500 bundles, where the aim is 70%. Neither 144,000 nor 540,000 bundles were tried.
+
+**What stands in the way.** The unlimited dozen was not profiled at that size. Its 64 slots each wait 25 ms for a read and again for an upload, so they may be the limit. A small run's five
+requests each take as long as a full one, since they share its durable write. A takeover is 1 s of lease, 2.5 s of opening, and up to 3.5 s of cold reads. The reruns' bytes
+include the log, which is collected after minutes, and results that were held back.
+
+**Open.** Of 4,500 new seeds of the simulator, one fails: in `replay --appends 7101212`, a refresh changes a bundle's function. The cause is not known, nor whether these changes have a part in it.
 
 ## Not built
 
