@@ -106,3 +106,6 @@ Of the oracle's seeds 2000000200 to 2000002199, eleven fail. None shows a wrong 
 | 215, 887, 1443, 1629, 1689, 1835, 2037, 2161 | Only an import that a table reads whole has a reorg. The table waits for the rerun, as for any change to such an import, and the judge wants it at once. The judge should ask only about the imports that it reads by bundle |
 | 431, 2010 | A rerun's only bundle grows beside it. The shrink guard counts the grown rows, though the rerun cedes them, and refuses. `shrink::release` should count a ceded bundle on neither side |
 | 1121 | After a reorg, a refresh is refused for losing rows to what may be a second export |
+
+The simulator's seeds 100 to 2099 with refreshes hold, under a judge that wants a rerun's function in each ceded bundle, and counts a served table's rounds itself.
+Its seed 7101212 with appends fails. A rerun cedes a bundle, an older run writes it, and a refresh then rightly gives it the rerun's function. The judge allows that only straight after the ceding.
