@@ -85,6 +85,7 @@ class CheckingFinder:
     ) -> ModuleSpec | None:
         adapt = {
             "duckdb": adapt_duckdb,
+            "pandas.io.sql": adapt_read_sql,
             "polars": adapt_polars,
             "pyarrow.pandas_compat": adapt_pandas,
         }.get(name)
@@ -273,6 +274,25 @@ def adapt_pandas(compat: Any) -> None:
         return convert(frame, *args, **options)
 
     wrap(compat, ["dataframe_to_arrays"], of_frame)
+
+
+def adapt_read_sql(sql: Any) -> None:
+    """Unless told otherwise, `pd.read_sql` makes doubles of decimals, and of integers beside a null."""
+
+    def of_rows(convert: Conversion, data: Any, *args: Any, **options: Any) -> Any:
+        frame = convert(data, *args, **options)
+        for place, (name, kind) in enumerate(frame.dtypes.items()):
+            for row in data if kind.kind == "f" else ():
+                value = (list(row.values()) if isinstance(row, dict) else row)[place]
+                if not rebundle_decimals.keeps_its_digits(value):
+                    raise Misuse(
+                        f"column `{name}` holds {value}, which `read_sql` would round to a double",
+                        'pass `coerce_float=False, dtype_backend="pyarrow"`, or cast the column '
+                        "to `DOUBLE` in the SQL",
+                    )
+        return frame
+
+    wrap(sql, ["_convert_arrays_to_dataframe"], of_rows)
 
 
 def of_column(convert: Conversion, obj: Any, type: Any = None, *args: Any, **options: Any) -> Any:

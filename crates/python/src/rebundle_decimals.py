@@ -7,6 +7,7 @@ import re
 import sys
 import warnings
 from collections.abc import Callable, Iterable
+from decimal import Decimal
 from typing import Any
 from weakref import WeakKeyDictionary
 
@@ -94,6 +95,14 @@ def as_double(value: str, kind: Any, name: str, depth: int = 0) -> str:
     start, end = (quoted(it, "'") for it in (f"column `{name}` holds ", f", {CAUSE}: {HINT}"))
     refusal = f"error({start} || {value}::VARCHAR || {end})"
     return f"CASE WHEN {again} IS NOT DISTINCT FROM {value} THEN {double} ELSE {refusal} END"
+
+
+def keeps_its_digits(value: object) -> bool:
+    """The rule of `as_double`, for a value that has left the database."""
+    if not isinstance(value, int | Decimal) or not Decimal(value).is_finite():
+        return True
+    double = float(Decimal(value))
+    return value == Decimal(repr(double) if abs(double) < 2**53 else double)
 
 
 def quoted(text: str, mark: str) -> str:

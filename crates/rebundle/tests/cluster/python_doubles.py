@@ -1,5 +1,6 @@
 """Takes each number from DuckDB in each way that makes doubles, and lists the wrong outcomes."""
 
+import re
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -7,7 +8,7 @@ import duckdb
 import pandas as pd
 import pyarrow as pa
 
-REFUSED = "which DuckDB would round"
+REFUSED = "would round to a double"
 NUMBERS = {
     "1.123456789012345678::DECIMAL(38, 18)": REFUSED,
     "0.999999999999999999::DECIMAL(38, 18)": REFUSED,
@@ -54,6 +55,12 @@ WAYS: dict[str, Callable[[str], Any]] = {
 }
 if hasattr(duckdb.DuckDBPyRelation, "fetch_df_chunk"):
     WAYS["chunks"] = lambda query: in_chunks(db.sql(query))
+READ_SQL: dict[str, Callable[[str], Any]] = {
+    "read_sql": lambda query: pd.read_sql(query, db),
+    "read_sql_query in chunks": lambda query: pd.concat(
+        pd.read_sql_query(query, db, chunksize=1000), ignore_index=True
+    ),
+}
 
 
 def outcome(way: Callable[[str], Any], number: str) -> str:
@@ -77,6 +84,17 @@ def wrong_outcomes() -> Iterator[str]:
     rounded = "0.999999999999999999::DECIMAL(38, 18)"
     if (found := outcome(lambda it: db.sql(it).map(lambda rows: rows).df(), rounded)) != REFUSED:
         yield f"map: {found}"
+
+    for number, expected in NUMBERS.items():
+        if not re.match(r"[\[{]", number):
+            for name, way in READ_SQL.items():
+                if (found := outcome(way, number)) != expected:
+                    yield f"{number} by {name}: {found}"
+    exact = {"coerce_float": False, "dtype_backend": "pyarrow"}
+    for number, kind in [("0.999999999999999999", "DECIMAL(38, 18)"), (2**53 + 1, "BIGINT")]:
+        found = outcome(lambda query: pd.read_sql(query, db, **exact), f"{number}::{kind}")
+        if found != str(number):
+            yield f"{number} by the hint of read_sql: {found}"
 
     # The check leaves the other columns, and the order of the rows, as they were.
     others = """SELECT range AS a, 'b'::ENUM('a', 'b') AS a, [range, NULL] AS c, NULL AS d,
