@@ -55,6 +55,11 @@ impl Budget {
         self.usable / 10
     }
 
+    /// The rows that wait for the Python functions of a shared scan, those of the latest step included.
+    pub fn backlog(self) -> usize {
+        self.usable / 4
+    }
+
     /// Joins, sorts and aggregates. They use more than they count, hence the small share.
     pub fn operators(self) -> usize {
         self.usable / 3

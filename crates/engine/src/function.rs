@@ -59,6 +59,11 @@ pub trait Function: Send + Sync {
         None
     }
 
+    /// Lets other functions be called before its next call. False if it cannot.
+    fn pause(&self) -> bool {
+        true
+    }
+
     /// Drops all that calls have left which a later one could depend on.
     fn forget(&self) {}
 

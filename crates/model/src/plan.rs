@@ -118,8 +118,13 @@ impl Splitting {
     }
 
     /// What its positions count in a task that is, or is not, cut [by blocks](crate::worker_link::Task::by_blocks).
-    pub fn in_task(self, by_blocks: bool) -> Self {
-        if by_blocks && self == Self::Rows { Self::Blocks } else { self }
+    pub fn unit(self, by_blocks: bool) -> Self {
+        if by_blocks { Self::Blocks } else { self }
+    }
+
+    /// The same, but never inside a block.
+    pub fn between_blocks(self) -> Self {
+        if self == Self::Rows { Self::Blocks } else { self }
     }
 
     /// The length of a bundle's input. Never zero, so that an empty input has a result too.

@@ -216,6 +216,8 @@ pub struct PythonFacts {
     pub query: Option<String>,
     /// That query is right only while certain hashes lie in one bundle.
     pub ties_by_hash: bool,
+    /// It is a `transform` without a `SOURCE`.
+    pub transforms_table: bool,
     /// Nothing sorts the rows that it gets of a block.
     pub has_order_of_files: bool,
     /// The versions of its packages, as text.

@@ -23,7 +23,8 @@ pub struct Task {
     pub id: TaskId,
     pub bundle: BundleId,
     pub span: Span,
-    /// Its positions are blocks for row-wise jobs too, which can then share it with block-local ones.
+    /// Its positions are blocks for all of its jobs. So row-wise ones can share it with block-local ones,
+    /// and so can a Python `transform` that is never split, if it has all blocks of the bundle.
     pub by_blocks: bool,
     /// Several only when their positions count the same, and they agree on each table's files.
     pub jobs: Vec<JobId>,

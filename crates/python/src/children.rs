@@ -58,6 +58,8 @@ pub struct Hold(Arc<()>);
 pub enum Stage {
     /// It has run one function's file.
     Parked,
+    /// Its task would have to be done again.
+    Paused,
     Imports,
     Interpreter,
 }
@@ -98,7 +100,9 @@ struct State {
 
 impl Children {
     pub fn new(slot_memory: u64) -> Self {
-        let crowded = ((slot_memory as f64 * CROWDED) as u64).saturating_sub(PROGRAM_BYTES);
+        let share = std::fs::read_to_string("/dev/shm/python/crowded")
+            .map_or(CROWDED, |it| it.trim().parse().unwrap());
+        let crowded = ((slot_memory as f64 * share) as u64).saturating_sub(PROGRAM_BYTES);
         let (all, zombies, trimmed, unmapped, is_cramped) = Default::default();
         let (footprint, watching) = (Mutex::new(Footprint::new(0)), Once::new());
         Self { crowded, all, footprint, zombies, trimmed, unmapped, is_cramped, watching }

@@ -8,6 +8,7 @@
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
@@ -25,6 +26,10 @@ use crate::shared::{INPUT_BYTES, Shared};
 
 /// The runner cuts output into slices far below this, unless one row is larger.
 const MAX_FRAME_BYTES: u32 = 64 << 20;
+/// A function often keeps its last batch or two until it has the next. One that keeps more gets copies.
+const MOST_LOANS: usize = 3;
+/// Of a shared batch, as Arrow's allocators give.
+const ALIGNMENT: usize = 64;
 
 /// The kinds of frame. runner.py has the same list.
 pub mod kind {
@@ -50,7 +55,7 @@ pub mod kind {
     pub const BATCH: u8 = b'B';
     /// Either way: stands for a batch in shared memory, by two `u32`s: its start and its length.
     pub const SHARED: u8 = b'S';
-    /// From the process: nothing refers to the input in shared memory any more.
+    /// From the process: nothing refers any more to the shared input with this start, a `u32`.
     pub const VACANT: u8 = b'V';
     /// To the process: the source has no more batches. From it: a request is over,
     /// with the answer as JSON.
@@ -67,15 +72,15 @@ pub struct Link {
     socket: BufStream<UnixStream>,
     /// None until the process is to get rows.
     shared: Option<Arc<Shared>>,
-    /// The process reads a shared batch in place, and may keep it for as long as it likes.
-    is_vacant: bool,
+    /// In order. The process reads a shared batch in place, and may keep it for as long as it likes.
+    loans: Vec<Range<usize>>,
 }
 
 impl Link {
     pub fn new(socket: std::os::unix::net::UnixStream) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         let socket = BufStream::new(UnixStream::from_std(socket)?);
-        Ok(Self { socket, shared: None, is_vacant: true })
+        Ok(Self { socket, shared: None, loans: Vec::new() })
     }
 
     /// The process must be waiting for them, or it would take their byte for a frame's.
@@ -96,24 +101,36 @@ impl Link {
     pub async fn send_batches(&mut self, batches: &[RecordBatch]) -> io::Result<()> {
         let parts = encode(batches).map_err(invalid)?;
         let parts: Vec<_> = parts.iter().map(Buffer::as_slice).collect();
-        let fits = self.is_vacant && length_of(&parts) <= INPUT_BYTES;
-        let Some(shared) = self.shared.as_ref().filter(|_| fits) else {
+        let length = length_of(&parts);
+        let Some((shared, (place, start))) = self.shared.as_ref().zip(self.room_for(length)) else {
             return self.write(kind::BATCH, &parts).await;
         };
-        self.is_vacant = false;
-        let mut length = 0;
+        let mut end = start;
         for part in parts {
-            shared.write(length, part);
-            length += part.len();
+            shared.write(end, part);
+            end += part.len();
         }
-        self.send(kind::SHARED, [0, length as u32].map(u32::to_le_bytes).as_flattened()).await
+        self.loans.insert(place, start..end.next_multiple_of(ALIGNMENT));
+        let frame = [start as u32, length as u32].map(u32::to_le_bytes);
+        self.send(kind::SHARED, frame.as_flattened()).await
+    }
+
+    /// The first gap that is long enough: its place among the loans, and its start.
+    fn room_for(&self, length: usize) -> Option<(usize, usize)> {
+        let starts = [0].into_iter().chain(self.loans.iter().map(|it| it.end));
+        let ends = self.loans.iter().map(|it| it.start).chain([INPUT_BYTES]);
+        let (place, (start, _)) =
+            starts.zip(ends).enumerate().find(|(_, it)| it.0 + length <= it.1)?;
+        (self.loans.len() < MOST_LOANS).then_some((place, start))
     }
 
     /// Never gives the kinds that are about shared memory.
     pub async fn receive(&mut self) -> io::Result<(u8, Vec<u8>)> {
         loop {
             match self.read().await? {
-                (kind::VACANT, _) => self.is_vacant = true,
+                (kind::VACANT, start) => {
+                    self.loans.retain(|it| start != (it.start as u32).to_le_bytes())
+                }
                 (kind::SHARED, place) => {
                     let number = |bytes: &[u8; 4]| u32::from_le_bytes(*bytes) as usize;
                     let payload = match (&self.shared, place.as_chunks()) {

@@ -1,4 +1,4 @@
-//! A stateless function's process, frozen between two tasks of its run.
+//! A function's process, frozen between two of its turns in a task, or if it is stateless, two tasks of its run.
 //!
 //! Other runs' processes take turns in its folder meanwhile. So it is parked only while it has nothing there,
 //! and nothing open that they could reach by way of `/proc`.
@@ -42,18 +42,27 @@ impl Holdings {
 
 impl Session {
     /// Ends the process instead, unless it is fit to wait. It may be evicted at any time.
-    pub fn park(mut self) -> Option<Parked> {
+    pub fn park(self) -> Option<Parked> {
+        self.set_aside(Stage::Parked)
+    }
+
+    /// Likewise within a task, where it may hold what it likes.
+    pub fn pause(self) -> Option<Parked> {
+        self.set_aside(Stage::Paused)
+    }
+
+    fn set_aside(mut self, stage: Stage) -> Option<Parked> {
         let home = Arc::clone(self.home()?);
         let is_apart = || fitness::is_apart(self.child.id(), &self.given, home.path());
         if !(self.child.freeze() && is_apart().unwrap_or(false)) {
             return None;
         }
         let holdings = Holdings::of(&self)?;
-        if holdings.exceed(*self.first_holdings.get_or_insert(holdings)) {
+        if stage == Stage::Parked && holdings.exceed(*self.first_holdings.get_or_insert(holdings)) {
             return None;
         }
         self.prints.close_to_others().ok()?;
-        self.child.keep_as(Stage::Parked);
+        self.child.keep_as(stage);
         self.turn = None;
         Some(Parked { session: self, home })
     }

@@ -54,6 +54,8 @@ POLARS_CONVERSIONS = ("__arrow_c_stream__", "to_arrow")
 FLOAT_BITS = {2: 11, 4: 24, 8: 53, 16: 53}
 TIMES = (datetime.date, datetime.time)
 UNNAMED = "(unnamed)"
+# Of the types that `check_cast` has nothing to say about.
+UNCHECKED_TYPES = {it.id for it in (pa.binary(), pa.bool_(), pa.float64(), pa.string())}
 
 Conversion = Callable[..., Any]
 
@@ -261,8 +263,10 @@ def check_polars_type(polars: Any, name: str, kind: Any) -> None:
 def adapt_pandas(compat: Any) -> None:
     """Takes the module of pyarrow through which every frame of pandas is converted."""
 
+    signature = functools.cache(inspect.signature)
+
     def of_frame(convert: Conversion, frame: Any, *args: Any, **options: Any) -> Any:
-        given = inspect.signature(convert).bind(frame, *args, **options).arguments
+        given = signature(convert).bind(frame, *args, **options).arguments
         columns, schema = list(frame.items()), given.get("schema")
         for level, name in enumerate(frame.index.names):
             if name is not None and given.get("preserve_index") is not False:
@@ -297,6 +301,8 @@ def adapt_read_sql(sql: Any) -> None:
 
 def of_column(convert: Conversion, obj: Any, type: Any = None, *args: Any, **options: Any) -> Any:
     """In place of `pa.array`, whose parameters these are."""
+    if obj.__class__ is list and not args and not options and is_plainly_exact(obj, type):
+        return convert(obj, type)
     given = dict(zip(("mask", "size"), args, strict=False)) | options
     kind = pa.lib.ensure_type(type, allow_none=True)
     if isinstance(obj, Iterator):
@@ -311,6 +317,15 @@ def of_column(convert: Conversion, obj: Any, type: Any = None, *args: Any, **opt
     elif caller != "pyarrow.pandas_compat":  # A whole frame has been checked.
         check_values(obj, kind, given.get("mask"))
     return convert(obj, type, *args, **options)
+
+
+def is_plainly_exact(values: list[Any], kind: Any) -> bool:
+    """Spares the usual columns of a loop over rows the checks that could find nothing in them."""
+    if kind.__class__ is not pa.DataType:
+        return False
+    if kind.id in UNCHECKED_TYPES:
+        return True
+    return pa.types.is_integer(kind) and set(map(type, values)) <= {int, type(None)}
 
 
 def of_scalar(convert: Conversion, value: Any, type: Any = None, **options: Any) -> Any:

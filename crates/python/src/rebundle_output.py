@@ -3,8 +3,8 @@
 import re
 import sys
 import traceback
-from collections.abc import Generator, Iterable, Iterator, Mapping
-from typing import Any
+from collections.abc import Callable, Generator, Iterable, Iterator, Mapping
+from typing import Any, TypeVar
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -20,6 +20,8 @@ EXTENSION_TYPES = {
     "arrow.parquet.variant": ("variants", AS_TEXT),
 }
 
+T = TypeVar("T")
+
 
 def batches_of(result: Any) -> Iterator[pa.RecordBatch]:
     """Whatever a function may return or yield, as batches. An empty table still shows its types."""
@@ -27,6 +29,8 @@ def batches_of(result: Any) -> Iterator[pa.RecordBatch]:
         return
     if isinstance(result, pa.RecordBatch):
         yield result
+    elif type(result) is pa.Table:
+        yield from result.to_batches() or [no_rows(result.schema)]
     elif is_from("polars", result) and isinstance(result, Iterator):
         # Only its frames show their types. Its Arrow stream has an object's address for bytes.
         for frame in result:
@@ -81,6 +85,9 @@ def pandas_reader(pandas: Any, frame: Any) -> pa.RecordBatchReader:
     elif isinstance(index, pandas.RangeIndex) and index.name is not None:
         frame = frame.reset_index()
     try:
+        if type(frame) is pandas.DataFrame and index.names == [None] and len(frame.columns):
+            # That index would be converted only to be dropped.
+            return pa.Table.from_pandas(frame, preserve_index=False).to_reader()
         return pa.RecordBatchReader.from_stream(frame)
     except (pa.ArrowException, OverflowError, TypeError):
         for name, column in frame.items():  # Not every error says which it was.
@@ -115,6 +122,19 @@ def check_end(parts: Iterator[object], end: StopIteration) -> None:
         raise RuntimeError(f"`{raisers[0]}` raised StopIteration, which would drop rows") from end
 
 
+def remembering(make: Callable[[pa.Schema], T]) -> Callable[[pa.Schema], T]:
+    """Keeps the last answer, since most functions give one schema every time."""
+    last: list[tuple[pa.Schema, T]] = []
+
+    def remembered(schema: pa.Schema) -> T:
+        if not last or not last[0][0].equals(schema, check_metadata=True):
+            last[:] = [(schema, make(schema))]
+        return last[0][1]
+
+    return remembered
+
+
+@remembering
 def no_rows(schema: pa.Schema) -> pa.RecordBatch:
     return pa.RecordBatch.from_arrays([pa.nulls(0, field.type) for field in schema], schema=schema)
 
@@ -134,12 +154,17 @@ def without_spare_index(batch: pa.RecordBatch) -> pa.RecordBatch:
     return batch.select([at for at, name in enumerate(batch.schema.names) if name not in levels])
 
 
-def slices_of(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
-    if batch.schema.pandas_metadata:
-        batch = without_spare_index(batch)
-    for field in batch.schema:
+@remembering
+def plain_schema(schema: pa.Schema) -> pa.Schema:
+    for field in schema:
         check_arrow_type(field.name, field)
-    schema = pa.schema([plain(field) for field in batch.schema])
+    return pa.schema([plain(field) for field in schema])
+
+
+def slices_of(batch: pa.RecordBatch) -> Iterator[pa.RecordBatch]:
+    if any(map(PANDAS_INDEX.fullmatch, batch.schema.names)) and batch.schema.pandas_metadata:
+        batch = without_spare_index(batch)
+    schema = plain_schema(batch.schema)
     for start in range(0, max(batch.num_rows, 1), SLICE_ROWS):
         piece = batch.slice(start, SLICE_ROWS)
         # `send_batch` halves a plain one that is too large, which costs nothing.
@@ -162,7 +187,9 @@ def plain_bytes(array: pa.Array) -> int:
         return 0
     if pa.types.is_binary_view(kind) or pa.types.is_string_view(kind):
         views = memoryview(array.buffers()[1])[16 * array.offset : 16 * (array.offset + rows)]
-        return sum(views.cast("B").cast("I")[::4]) + 8 * rows
+        lengths = views.cast("B").cast("I")[::4]
+        numpy = sys.modules.get("numpy")
+        return int(numpy.asarray(lengths).sum() if numpy else sum(lengths)) + 8 * rows
     if pa.types.is_dictionary(kind):
         values = plain_array(array.dictionary, plain(pa.field("", kind.value_type)).type)
         try:

@@ -57,7 +57,7 @@ LOAD, BUNDLE, BATCH, END, NEED, FAILED = b"L", b"W", b"B", b"E", b"N", b"F"
 SHARED, VACANT, PULSE = b"S", b"V", b"P"
 MODULES, IMPORT, FORK, MEMORY, TRIPWIRE = b"M", b"I", b"K", b"H", b"T"
 INPUT_BYTES, OUTPUT_BYTES = 16 << 20, 4 << 20
-PLACE = struct.Struct("<II")
+START, PLACE = struct.Struct("<I"), struct.Struct("<II")
 GATHER_BYTES = 1 << 20
 PULSE_SECONDS = 0.1
 BATCH_ROWS = 65536
@@ -91,8 +91,8 @@ class Link:
         self.outgoing = self.socket.makefile("wb")
         self.lock = threading.RLock()
         self.inputs = self.outputs = memoryview(bytearray())
-        # The shared batch's bytes. Whatever is made of them without a copy keeps them alive.
-        self.lent: weakref.ref[memoryview] | None = None
+        # Each shared batch's bytes. Whatever is made of them without a copy keeps them alive.
+        self.loans: dict[int, weakref.ref[memoryview]] = {}
         self.unread_bytes = 0
 
     def receive_files(self, count: int) -> list[int]:
@@ -123,7 +123,7 @@ class Link:
         if kind == SHARED:
             at, length = PLACE.unpack(self.read(length))
             view = self.inputs[at : at + length]
-            stream, self.lent = pa.py_buffer(view), weakref.ref(view)
+            stream, self.loans[at] = pa.py_buffer(view), weakref.ref(view)
         elif kind == BATCH:
             stream = pa.allocate_buffer(length)
             if self.incoming.readinto(stream) < length:
@@ -143,9 +143,9 @@ class Link:
 
     def write(self, kind: bytes, payload: bytes) -> None:
         with self.lock:
-            if self.lent is not None and self.lent() is None:
-                self.lent = None
-                self.outgoing.write(HEADER.pack(VACANT, 0))
+            for at in [at for at, view in self.loans.items() if view() is None]:
+                del self.loans[at]
+                self.outgoing.write(HEADER.pack(VACANT, START.size) + START.pack(at))
             self.outgoing.write(HEADER.pack(kind, len(payload)) + payload)
             self.outgoing.flush()
 

@@ -45,7 +45,7 @@ pub(crate) struct Working {
     pub accepted: Vec<Accepted>,
     /// A partial that could not be read. It stays in the job's record until it has been made again.
     pub lost: Option<Accepted>,
-    /// Its run is row-wise, but the positions of its results and leases are blocks.
+    /// Its run is not cut by blocks, but the positions of its results and leases are blocks.
     pub by_blocks: bool,
     pub failures: u32,
     pub last_failure: Option<Failure>,

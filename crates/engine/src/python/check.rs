@@ -147,7 +147,7 @@ pub async fn check(
     let mut found = found?;
     lock.is_light = is_transform && several.is_some_and(|rows| found.is_light(rows));
     let splitting = match &sql {
-        Some(sql) => sql.splitting.in_task(true),
+        Some(sql) => sql.splitting.between_blocks(),
         None if lock.is_stateless => Splitting::Blocks,
         None => Splitting::Never,
     };
@@ -219,6 +219,7 @@ pub async fn check(
         columns_read: function.columns_read(&check.sources),
         hashes: Default::default(),
         python: Box::new(PythonFacts {
+            transforms_table: is_transform && lock.query.is_none(),
             query: lock.query,
             ties_by_hash,
             has_order_of_files,

@@ -116,6 +116,8 @@ pub struct PythonFunction {
     /// It leaves its process to its next task.
     may_park: bool,
     parked: Mutex<Option<Parked>>,
+    /// Between two of its turns in one task, with the state of that task's calls.
+    paused: Mutex<Option<Parked>>,
     /// There has been a call since [`Function::forget`].
     is_under_way: AtomicBool,
 }
@@ -176,7 +178,7 @@ impl PythonFunction {
                 (reads, routes)
             }
         };
-        let (idle, may_park, parked, is_under_way) = Default::default();
+        let (idle, may_park, parked, paused, is_under_way) = Default::default();
         Self {
             program,
             entry,
@@ -187,6 +189,7 @@ impl PythonFunction {
             idle,
             may_park,
             parked,
+            paused,
             is_under_way,
         }
     }
@@ -205,6 +208,11 @@ impl PythonFunction {
 
     async fn take_session(&self, print: &Printer) -> Result<Session, Fault> {
         if self.is_under_way.swap(true, Relaxed) {
+            if let Some(paused) = self.paused.lock().take() {
+                return paused
+                    .wake()
+                    .ok_or_else(|| Fault::Memory("its process was evicted".into()));
+            }
             let idle = self.idle.lock().take().filter(Session::resume);
             // A new process would go on without what the earlier calls have left.
             return idle.ok_or_else(|| Fault::failed("the function's process ended between calls"));
@@ -317,7 +325,18 @@ impl Function for PythonFunction {
         self.batching
     }
 
+    fn pause(&self) -> bool {
+        if self.may_park {
+            self.forget();
+        }
+        let Some(session) = self.idle.lock().take() else { return true };
+        let mut paused = self.paused.lock();
+        *paused = session.pause();
+        paused.is_some()
+    }
+
     fn forget(&self) {
+        self.paused.lock().take();
         if let Some(session) = self.idle.lock().take().filter(|_| self.may_park) {
             *self.parked.lock() = session.park();
         }

@@ -151,6 +151,6 @@ fn live<'a>(
 }
 
 fn is_whole(lease: &LeasedTask, run: &Loaded) -> bool {
-    let unit = run.plan.splitting.in_task(lease.task.by_blocks);
+    let unit = run.plan.splitting.unit(lease.task.by_blocks);
     lease.task.span.len() == unit.extent(lease.task.inputs.iter().flatten())
 }

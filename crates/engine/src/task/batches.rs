@@ -6,9 +6,12 @@
 //! A task may start with the function as it was loaded. So a result may end inside the bundle only
 //! if the function's author has said that it keeps no state.
 
+use std::sync::Arc;
+
 use rebundle_columnar::Scan;
-use rebundle_model::BlockRange;
 use rebundle_model::plan::Splitting;
+use rebundle_model::worker_link::Ending;
+use rebundle_model::{BlockRange, Span};
 
 use super::by_block::{Histogram, block_numbers, divide};
 use super::calls::{Calls, Parts};
@@ -16,7 +19,7 @@ use super::gather::Step;
 use super::shared_scan::{Load, SharedScan};
 use super::shelves::{Scans, Shelves};
 use super::source::{Reader, Source};
-use super::{Halt, LeasedTask};
+use super::{Halt, LeasedTask, Loaded};
 use crate::Fault;
 use crate::function::Batching;
 
@@ -53,6 +56,28 @@ impl Start {
         };
         Self { first, batching }
     }
+}
+
+/// A `transform` needs all of the bundle if it has company or is never split. Those that get less go on alone.
+pub fn dismiss_misplaced(lease: &LeasedTask, runs: &mut Vec<(usize, Arc<Loaded>)>) {
+    let (has_company, by_blocks) = (runs.len() > 1, lease.task.by_blocks);
+    runs.retain(|(at, run)| {
+        let splitting = run.plan.splitting;
+        let Some(batching) =
+            run.sections().filter(|_| has_company || splitting == Splitting::Never)
+        else {
+            return true;
+        };
+        lease.keep_whole();
+        // Other sections depend on how many rows the bundle has, which a backlog learns last.
+        let can_share = by_blocks && (batching.by_block || batching.has_full_sections);
+        let all = Span { start: 0, end: splitting.unit(by_blocks).extent([]) };
+        let fits = lease.unclaimed() == all && (can_share || !has_company);
+        if !fits {
+            lease.end(*at, Ending::Unshared);
+        }
+        fits
+    });
 }
 
 pub async fn feed(

@@ -6,9 +6,10 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use futures::future::{BoxFuture, OptionFuture, Shared, join};
 use futures::{FutureExt, TryStreamExt};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rebundle_columnar::{conform_keeping_layouts, scan_schema, target_schema};
 use rebundle_digest::Digester;
@@ -18,7 +19,7 @@ use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::worker_link::{Ending, Failure};
 use tokio_util::task::TaskTracker;
 
-use super::held::Held;
+use super::held::{Held, Rows};
 use super::lease::{Checkpoint, LeasedTask};
 use super::memo::{self, Memos};
 use super::output::{Files, Output};
@@ -79,9 +80,16 @@ impl Loaded {
         self.digester(lease).as_mut().map(Digester::take)
     }
 
-    /// Set if it is fed by [`super::batches`], and not in steps.
+    /// Set if it is a `transform` that gets a table's rows, in the sections of [`super::batches`].
     pub fn sections(&self) -> Option<Batching> {
         self.function.whole_blocks().filter(|_| self.function.query().is_none())
+    }
+
+    /// Those that it reads, and the block column.
+    pub fn columns_of_sections(&self) -> SchemaRef {
+        let block = self.schemas[0].fields().find(&self.plan.sources[0].block_column);
+        let own = self.function.routes()[0].schema.fields().iter();
+        Arc::new(Schema::new(own.chain(block.map(|it| it.1)).unique().cloned().collect_vec()))
     }
 }
 
@@ -96,7 +104,7 @@ pub struct Consumer {
     /// The slot's time that it has used, in all and when it last reported.
     pub spent: Duration,
     pub charged: Duration,
-    /// Set while its query is what is called.
+    /// Set until its last turn, if it is Python in a task of steps. Until then, its query is what is called.
     pub held: Option<Held>,
     lease: Arc<LeasedTask>,
     print: Printer,
@@ -166,6 +174,14 @@ impl Consumer {
         }
     }
 
+    /// Where it stands in the backlog, if it reads that.
+    pub fn next_block(&self) -> Option<u64> {
+        match self.held.as_ref()?.rows {
+            Rows::Table { next } => Some(next),
+            Rows::Query(_) => None,
+        }
+    }
+
     /// Its own columns of its own routes.
     pub fn select(&self, routes: &[Input]) -> Vec<Input> {
         let (function, is_row_wise) = (&self.run.function, self.run.is_row_wise());
@@ -220,8 +236,8 @@ impl Consumer {
                 return Err(Fault::Memory(format!("one batch of output took {bytes} bytes")));
             }
             output_bytes += bytes;
-            if let Some(held) = &mut self.held {
-                held.rows.push(batch)?;
+            if let Some(Held { rows: Rows::Query(rows), .. }) = &mut self.held {
+                rows.push(batch)?;
             } else if batch.num_rows() > 0 {
                 self.write(batch, terms.since).await?;
             }
@@ -247,8 +263,8 @@ impl Consumer {
 
     pub fn discard(&mut self) {
         self.files.discard();
-        if let Some(held) = &mut self.held {
-            held.rows = held.rows.sibling();
+        if let Some(Held { rows: Rows::Query(rows), .. }) = &mut self.held {
+            **rows = rows.sibling();
         }
         self.digester.as_mut().map(Digester::take);
         self.keys.as_mut().map(KeyProof::take);

@@ -1,7 +1,7 @@
-//! The rows of a Python function's `SOURCE`, held until the task has read all of its bundle.
+//! The rows that are held for a Python function in a task of steps.
 //!
-//! The query runs step by step, beside the task's other functions. Python then gets its rows in one
-//! pass. So no batch shows where a step ended, and only one process needs memory at a time.
+//! A `SOURCE` runs step by step, beside the task's other functions. Python gets its rows in one pass, once
+//! the bundle has been read. So no batch shows where a step ended, and only one process needs memory at a time.
 
 use std::time::Duration;
 
@@ -16,10 +16,17 @@ use crate::sql::Order;
 use crate::{Fault, Input};
 
 pub struct Held {
-    pub rows: Spool,
+    pub rows: Rows,
     /// Its share of the checkpoints that have passed without it.
     pub cost: Duration,
     pub bytes_read: u64,
+}
+
+pub enum Rows {
+    /// What its `SOURCE` has given.
+    Query(Box<Spool>),
+    /// Those of the [backlog](super::backlog), from this block on.
+    Table { next: u64 },
 }
 
 /// What the function has yet to be given.
@@ -29,7 +36,7 @@ pub enum Pass {
 }
 
 impl Held {
-    pub fn new(rows: Spool) -> Self {
+    pub fn new(rows: Rows) -> Self {
         Self { rows, cost: Duration::ZERO, bytes_read: 0 }
     }
 }

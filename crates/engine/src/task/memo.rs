@@ -85,7 +85,7 @@ impl Memos {
     /// The digest of the rows that the job would make, if its memos still hold and cover its bundle.
     pub async fn recall(&self) -> Option<RowDigest> {
         let (task, plan) = (&self.lease.task, &self.run.plan);
-        let unit = |by_blocks| plan.splitting.in_task(by_blocks);
+        let unit = |by_blocks| plan.splitting.unit(by_blocks);
         let files = || task.inputs_of(plan).into_iter().flat_map(|at| &task.inputs[at]);
         if task.span.len() < unit(task.by_blocks).extent(files()) {
             return None;

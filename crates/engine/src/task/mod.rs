@@ -1,9 +1,10 @@
 //! Runs tasks: one scan of each source, fed step by step to every job's function, and on to the store.
 //!
 //! [`routes`] says what is read, [`steps`] cuts it, and [`shared_scan`] calls the functions. A Python
-//! `transform` has [`batches`], unless it has a `SOURCE`: see [`held`].
+//! `transform` has [`batches`], which in company come from a [`backlog`]. For a `SOURCE`, see [`held`].
 
 mod absent;
+mod backlog;
 mod batches;
 pub mod by_block;
 mod calls;
@@ -160,7 +161,8 @@ impl Runner {
         credit: Option<OwnedSemaphorePermit>,
     ) -> Option<Prepared> {
         runs.retain(|(at, _)| !lease.ended(*at).is_cancelled());
-        let unit = runs.first()?.1.plan.splitting.in_task(lease.task.by_blocks);
+        batches::dismiss_misplaced(&lease, &mut runs);
+        let unit = runs.first()?.1.plan.splitting.unit(lease.task.by_blocks);
         let row_wise = unit == Splitting::Rows;
         for (at, _) in runs.split_off(runs.len().min(self.budget.consumers(row_wise))) {
             lease.end(at, Ending::Unshared);
@@ -202,8 +204,10 @@ impl Runner {
     }
 
     fn first_scans(&self, runs: &[Arc<Loaded>], reads: &Reads, lease: &LeasedTask) -> FirstScans {
-        let unit = runs[0].plan.splitting.in_task(lease.task.by_blocks);
-        if let Some(batching) = runs[0].sections() {
+        let unit = runs[0].plan.splitting.unit(lease.task.by_blocks);
+        if let [run] = runs
+            && let Some(batching) = run.sections()
+        {
             let source = &reads.sources[0];
             return FirstScans::Batches(batches::Start::new(source, lease, unit, batching));
         }
@@ -233,8 +237,7 @@ impl Runner {
                 match scans {
                     FirstScans::Steps(it) => {
                         steps::feed(&mut shared_scan, &reads.sources, it).await?;
-                        shared_scan.call_on_held().await;
-                        Ok(())
+                        Ok(shared_scan.call_on_held().await?)
                     }
                     FirstScans::Batches(it) => {
                         batches::feed(&mut shared_scan, &reads.sources[0], it).await

@@ -109,6 +109,7 @@ pub async fn feed(
         let Some((step, load, end)) = next.transpose()?.flatten() else { break };
         shared_scan.feed(&step, load).await?;
         shared_scan.reach(end);
+        shared_scan.keep(step).await?;
     }
     Ok(())
 }

@@ -12,7 +12,6 @@ use std::mem;
 use std::time::Duration;
 
 use itertools::Itertools;
-use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::{Problem, ProblemKind, RunId, UserName};
 
 use crate::run::Run;
@@ -222,9 +221,7 @@ impl Run {
     fn could_carry(&self, other: &Self) -> bool {
         let shared_source = |run: &Self| {
             let spec = run.function().filter(|_| run.staging().is_none())?;
-            let shares = spec.splitting != Splitting::Never
-                && (spec.function.language == Language::Sql || spec.has_query);
-            Some(spec.sources.first().filter(|_| shares)?.id)
+            Some(spec.sources.first().filter(|_| spec.can_share())?.id)
         };
         self.is_working()
             && shared_source(self).is_some_and(|it| shared_source(other) == Some(it))

@@ -195,6 +195,7 @@ impl Scheduler {
             other_digests,
             splitting: checked.splitting,
             has_query: checked.python.query.is_some(),
+            transforms_table: checked.python.transforms_table,
             sources: described.sources,
             whole: described.whole,
             staging: described.staging.map(|it| *it),

@@ -10,7 +10,7 @@ use rebundle_model::checks::Checks;
 use rebundle_model::diff::Diff;
 use rebundle_model::flow::Flow;
 use rebundle_model::inspection::Unproven;
-use rebundle_model::plan::{Function, Splitting};
+use rebundle_model::plan::{Function, Language, Splitting};
 use rebundle_model::refresh::Mandate;
 use rebundle_model::replay::{Mended, ReplayStep};
 use rebundle_model::schema::Column;
@@ -208,6 +208,9 @@ pub(crate) struct FunctionSpec {
     /// It is Python with a `SOURCE`. That can share a scan, but only of a whole bundle.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_query: bool,
+    /// It is a Python `transform` without a `SOURCE`, whose calls can be cut from a shared scan.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub transforms_table: bool,
     pub sources: Vec<TablePin>,
     /// The tables that every job reads all of.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -272,6 +275,16 @@ fn saw_one_bundle() -> bool {
 }
 
 impl FunctionSpec {
+    /// A function that sees a bundle whole may need all of a slot's memory.
+    pub fn can_share(&self) -> bool {
+        let is_sql = self.function.language == Language::Sql || self.has_query;
+        self.is_transform() || is_sql && self.splitting != Splitting::Never
+    }
+
+    pub fn is_transform(&self) -> bool {
+        self.transforms_table && self.replay.is_empty()
+    }
+
     pub fn is_remake(&self) -> bool {
         matches!(self.mandate, Some(Mandate::Refresh(_)))
     }

@@ -30,7 +30,7 @@ const GAPS_TO_END: u32 = 2;
 /// How often a scan that waits is looked at again.
 const WAITING_ROUND: Duration = Duration::from_millis(5);
 /// A bundle of more ordinary ones than this is not left to finish without a run that joins.
-const HOT_FACTOR: f64 = 3.0;
+pub(super) const HOT_FACTOR: f64 = 3.0;
 /// Starting it again for all costs less than the second file that a cut would leave.
 const RESTART_WITHIN_MS: f64 = 200.0;
 /// With less left, a cut would end it no sooner.
@@ -158,7 +158,7 @@ impl Scheduler {
             let share = own.map(|its| its.weight_of(task.part()) / its.weight(task.bundle) as f64);
             let weight = inputs.weight(task.bundle) as f64 * share.fold(0.0, f64::max);
             let outlook = self.outlook(id, task);
-            let could_join_rest = task.by_blocks || late.is_row_wise();
+            let could_join_rest = (task.by_blocks || late.is_row_wise()) && !late.is_transform();
             let left =
                 if outlook.is_known() { outlook.left } else { weight * GUESSED_MS_PER_WEIGHT };
             let is_hot = weight > late.record.ordinary_weight * HOT_FACTOR;

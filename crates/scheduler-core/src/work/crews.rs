@@ -1,7 +1,7 @@
 //! Chooses the jobs that do a span of a bundle together.
 //!
-//! A task's positions are rows or blocks for all of its jobs. A row-wise job can count either, but
-//! keeps to one for as long as it has a result or a lease.
+//! A task's positions count the same for all of its jobs. A row-wise job, or a `transform` that is never
+//! split, can count blocks too, but keeps to one way for as long as it has a result or a lease.
 
 use std::cmp::Reverse;
 
@@ -25,6 +25,14 @@ impl Run {
         self.function().is_some_and(|function| function.splitting == Splitting::Rows)
     }
 
+    /// Whether a task that is cut by blocks changes what its positions count.
+    pub(super) fn has_two_units(&self) -> bool {
+        self.is_row_wise()
+            || self
+                .function()
+                .is_some_and(|it| it.is_transform() && it.splitting == Splitting::Never)
+    }
+
     pub(super) fn needs_whole_bundles(&self) -> bool {
         self.function().is_some_and(|function| function.has_query)
     }
@@ -32,7 +40,7 @@ impl Run {
     /// Whether nothing that its job has so far keeps it from a task that is cut in this way.
     pub(super) fn may_count(&self, bundle: BundleId, by_blocks: bool) -> bool {
         let job = self.jobs.get(&bundle).and_then(Job::working);
-        !self.is_row_wise() || job.is_none_or(|job| job.is_blank() || job.by_blocks == by_blocks)
+        !self.has_two_units() || job.is_none_or(|job| job.is_blank() || job.by_blocks == by_blocks)
     }
 }
 
@@ -48,7 +56,8 @@ impl Scheduler {
         let (bundle, readers) = self.scans.next_for(lead.seat?, cheapest)?;
         let bundle = worker.and_then(|it| self.bundle_at_home(lead, bundle, it)).unwrap_or(bundle);
         let riders = readers.map(|id| &self.runs[id]).filter(|run| self.may_ride_along(run));
-        let (mut runs, by_blocks) = crew(lead, &riders.collect_vec(), bundle);
+        let riders = self.fit_transforms(lead, riders.collect(), bundle);
+        let (mut runs, by_blocks) = crew(lead, &riders, bundle);
         // Less urgent runs ride along only while they are too few to double the task's time.
         let is_urgent = |run: &&Run| run.header.priority >= lead.header.priority;
         if 2 * runs.iter().copied().filter(is_urgent).count() < runs.len() {
@@ -64,10 +73,11 @@ impl Scheduler {
             None => vec![Span { start: 0, end: extent }],
         };
         let is_all_free = |run: &&Run| free(run) == [Span { start: 0, end: extent }];
-        if lead.needs_whole_bundles() {
+        let shares_only_whole = |run: &Run| run.needs_whole_bundles() || run.is_transform();
+        if shares_only_whole(lead) {
             runs.retain(|run| run.seat == lead.seat || is_all_free(run));
         } else if !runs.iter().all(is_all_free) {
-            runs.retain(|run| !run.needs_whole_bundles());
+            runs.retain(|run| !shares_only_whole(run));
         }
         let runs = runs.into_iter();
         let wants = runs.flat_map(|run| free(run).into_iter().map(move |span| (run, span)));
@@ -88,15 +98,18 @@ impl Scheduler {
     }
 }
 
-fn inputs(run: &Run) -> &Inputs {
+pub(super) fn inputs(run: &Run) -> &Inputs {
     run.inputs.as_ref().expect("a run with a seat has its inputs")
 }
 
 /// The riders that can be in one task with `lead`, and whether that is cut by blocks. It is only if
 /// one of them needs that, since rows can be cut anywhere and need no counting.
 fn crew<'a>(lead: &'a Run, riders: &[&'a Run], bundle: BundleId) -> (Vec<&'a Run>, bool) {
-    let needs_blocks =
-        |run: &Run| inputs(run).splitting == Splitting::Blocks || !run.may_count(bundle, false);
+    let needs_blocks = |run: &Run| {
+        inputs(run).splitting == Splitting::Blocks
+            || run.is_transform() && riders.len() > 1
+            || !run.may_count(bundle, false)
+    };
     if lead.may_count(bundle, true) {
         let crew = linked(lead, riders, bundle, |run| run.may_count(bundle, true));
         if crew.iter().copied().any(needs_blocks) {

@@ -76,7 +76,7 @@ impl Scheduler {
             run.may_count(job.bundle, task.by_blocks),
             "{job} would have two kinds of position"
         );
-        let by_blocks = task.by_blocks && run.is_row_wise();
+        let by_blocks = task.by_blocks && run.has_two_units();
         let working = run.needs(job).expect("only a needed job is leased");
         working.by_blocks = by_blocks;
         working.leases.push(Lease { task: id, span, share, since: self.now.tick });

@@ -27,6 +27,7 @@ mod sources;
 mod stage_cuts;
 mod stages;
 mod stragglers;
+mod transforms;
 mod window;
 mod workers;
 

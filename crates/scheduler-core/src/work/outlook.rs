@@ -228,7 +228,9 @@ impl Scheduler {
         let predicted = self.predict(self.leased_runs(id, task), task.part());
         let before_any_input = task.first.filter(|first| task.is_at_start(first.position));
         let lead_in = before_any_input.map_or(0.0, |first| first.running_ms as f64);
-        let measured = task.measured_left(now);
+        // Python that shares a scan has most of its work to do once that has ended.
+        let is_ahead = task.shared && self.leased_runs(id, task).any(Run::is_transform);
+        let measured = task.measured_left(now).filter(|_| !is_ahead);
         // The longer a task is overdue, the longer it probably has to go.
         let left = measured.unwrap_or((predicted.map_or(0.0, |it| it.with_heat) - elapsed).abs());
         Outlook { elapsed, left, measured: measured.is_some(), lead_in, predicted }

@@ -184,8 +184,12 @@ impl Scheduler {
     }
 
     pub(super) fn is_splittable(&self, id: TaskId, task: &Task) -> bool {
-        let inputs = self.leased_runs(id, task).next().and_then(|run| run.inputs.as_ref());
-        task.span.len() > 1 && inputs.is_some_and(|inputs| inputs.splitting != Splitting::Never)
+        let may_split = |run: &Run| {
+            run.inputs.as_ref().is_some_and(|inputs| inputs.splitting != Splitting::Never)
+                && !(task.shared && run.is_transform())
+        };
+        let mut runs = self.leased_runs(id, task).peekable();
+        task.span.len() > 1 && runs.peek().is_some() && runs.all(may_split)
     }
 
     pub(super) fn can_split(&self, id: TaskId, task: &Task) -> bool {
@@ -212,7 +216,7 @@ impl Scheduler {
         if !outlook.is_known() {
             // Pieces that end between blocks may each have to read all of an unsorted file.
             let large = if is_whole { LARGE_BUNDLE_WEIGHT } else { LARGE_PIECE_WEIGHT };
-            return inputs.splitting.in_task(task.by_blocks) == Splitting::Rows
+            return inputs.splitting.unit(task.by_blocks) == Splitting::Rows
                 && inputs.weight_of(task.part()) >= large;
         }
         let long = outlook.predicted.map_or(UNKNOWN_WORTH_SPLITTING_MS, |predicted| {

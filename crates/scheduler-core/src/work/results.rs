@@ -66,7 +66,7 @@ impl Scheduler {
         let Some(run) = self.runs.get_mut(&id.run) else {
             return self.out.count(Rare::StaleResultIgnored);
         };
-        let by_blocks = by_blocks && run.is_row_wise();
+        let by_blocks = by_blocks && run.has_two_units();
         let extent = run.inputs.as_ref().map_or(0, |inputs| inputs.extent(id.bundle, by_blocks));
         let Some(job) = run.needs(&id).filter(|_| !span.is_empty() && span.end <= extent) else {
             return self.out.count(Rare::StaleResultIgnored);

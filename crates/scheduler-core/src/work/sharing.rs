@@ -6,14 +6,12 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::BundleState;
-use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleId, BundleSet, JobId, RunId, Tick};
 
 use super::heat::Heat;
 use super::outlook::Blame;
 use super::scan::{MAX_SEATS, Need, Scan};
-use super::sources::Inputs;
 use crate::job::Job;
 use crate::run::Run;
 use crate::runs::Review;
@@ -163,20 +161,23 @@ impl Scans {
 
     fn update(&mut self, run: &Run, bundle: BundleId, heat: &Heat) {
         let (Some(seat), Some(inputs)) = (run.seat, &run.inputs) else { return };
-        let need =
-            match run.jobs.get(&bundle).map(Job::working) {
-                _ if !run.wants(bundle) => Need::Nothing,
-                None => Need::Shared,
-                Some(Some(job))
-                    if !job.regrouping
-                        && !job.recording
-                        && (job.leases.is_empty() || !run.needs_whole_bundles())
-                        && !job.free(inputs.extent(bundle, job.by_blocks)).is_empty() =>
-                {
-                    if job.alone { Need::Alone } else { Need::Shared }
+        let need = match run.jobs.get(&bundle).map(Job::working) {
+            _ if !run.wants(bundle) => Need::Nothing,
+            None => Need::Shared,
+            Some(Some(job))
+                if !job.regrouping
+                    && !job.recording
+                    && (job.leases.is_empty() || !run.needs_whole_bundles())
+                    && !job.free(inputs.extent(bundle, job.by_blocks)).is_empty() =>
+            {
+                if job.alone || run.is_transform() && !job.is_blank() {
+                    Need::Alone
+                } else {
+                    Need::Shared
                 }
-                Some(_) => Need::Nothing,
-            };
+            }
+            Some(_) => Need::Nothing,
+        };
         let cost =
             || inputs.weight(bundle).saturating_mul(heat.factor(inputs.main_table(), bundle));
         self.group(seat).scan.set(seat.index, bundle, need, cost);
@@ -213,7 +214,7 @@ impl Scheduler {
 
     fn terms(&self, run: &Run) -> Option<Terms> {
         let (function, inputs) = run.function().zip(run.inputs.as_ref())?;
-        (self.config.share_scans && can_share(run, inputs)).then(|| Terms {
+        (self.config.share_scans && can_share(run)).then(|| Terms {
             sources: function.sources.clone(),
             bundles: run.counts.total,
             weight: inputs.mean_weight(),
@@ -346,13 +347,9 @@ impl Scheduler {
     }
 }
 
-/// A function that sees a bundle whole, or Python that is fed by the scan, may need all of a slot's memory.
-fn can_share(run: &Run, inputs: &Inputs) -> bool {
-    inputs.splitting != Splitting::Never
-        && run.function().is_some_and(|spec| {
-            (spec.function.language == Language::Sql || spec.has_query)
-                && spec.sources.iter().map(|pin| pin.id).all_unique()
-        })
+fn can_share(run: &Run) -> bool {
+    run.function()
+        .is_some_and(|it| it.can_share() && it.sources.iter().map(|it| it.id).all_unique())
         && run.staging().is_none()
         && !run.record.alone
         && run.record.probes.is_none()

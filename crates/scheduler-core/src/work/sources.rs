@@ -231,7 +231,7 @@ impl Inputs {
     }
 
     pub fn extent(&self, bundle: BundleId, by_blocks: bool) -> u64 {
-        let splitting = self.splitting.in_task(by_blocks);
+        let splitting = self.splitting.unit(by_blocks);
         match self.scans.len().checked_sub(1) {
             None => splitting.extent(self.all_files(bundle)),
             Some(_) if bundle.as_partial().is_some() => 1,

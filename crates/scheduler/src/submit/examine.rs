@@ -308,7 +308,10 @@ impl Submitter {
             let uses = self.checker.hash_use(user, &function).await?;
             let question = HashQuestion { user: user.clone(), function: function.into(), uses };
             if self.targets.check_hashes(&question).await? {
-                checked.splitting = question.uses.splitting.in_task(checked.python.query.is_some());
+                checked.splitting = match checked.python.query {
+                    Some(_) => question.uses.splitting.between_blocks(),
+                    None => question.uses.splitting,
+                };
             }
         }
         checks::refuse_uncheckable_keys(&self.targets, user, &check, &checked).await?;

@@ -89,7 +89,7 @@ impl Slot {
             }
             ToSlot::Forget(run) => drop(self.plans.remove(&run)),
             ToSlot::Run(task) => {
-                let splitting = self.plans[&task.jobs[0].run].0.splitting.in_task(task.by_blocks);
+                let splitting = self.plans[&task.jobs[0].run].0.splitting.unit(task.by_blocks);
                 self.tasks.push_back(Work {
                     extent: match task.bundle.as_partial() {
                         Some(_) => 1,

@@ -109,7 +109,7 @@ impl<'a> Staged<'a> {
             (executor, Route::each(&reads).split_off(given))
         } else {
             // Any piece is as small as a step of blocks.
-            let steps = splitting.in_task(true);
+            let steps = splitting.between_blocks();
             let mut routes = Routes::of_stage(given);
             let executor = Executor::compile(&bound, session, steps, &mut routes).await;
             (executor.map_err(problem)?, routes.finish())

@@ -170,7 +170,7 @@ impl Worker {
             }
             ToWorker::Plan(plan) => drop(self.plans.insert(plan.run.clone(), plan)),
             ToWorker::Lease(task) => {
-                let splitting = self.plans[&task.jobs[0].run].splitting.in_task(task.by_blocks);
+                let splitting = self.plans[&task.jobs[0].run].splitting.unit(task.by_blocks);
                 // Every table here has the same rows.
                 let files = || task.inputs[0].iter();
                 let rows: u64 = files().map(|file| file.rows).sum();

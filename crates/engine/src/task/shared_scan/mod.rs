@@ -3,6 +3,8 @@
 //! All live consumers stand at the same position, so a checkpoint is one result from each. But one
 //! whose rows are [`Held`] has a single result, for the whole bundle.
 
+mod turns;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -15,12 +17,12 @@ use rebundle_model::plan::Splitting;
 use rebundle_model::worker_link::Ending;
 
 use super::Runner;
+use super::backlog::Backlog;
 use super::consumer::{Consumer, Terms, Usage, ending};
 use super::gather::{Size, Step};
-use super::held::{Held, Pass};
+use super::held::{Held, Rows};
 use super::lease::{Checkpoint, LeasedTask};
 use super::pace::Pieces;
-use super::spool::Spool;
 use crate::{Fault, Input, StepCache};
 
 /// A consumer leaves the scan once it has cost this many times what the scan and an average other
@@ -28,8 +30,6 @@ use crate::{Fault, Input, StepCache};
 const SLOW_FACTOR: u32 = 4;
 /// Below this, the difference is noise and not worth a second read.
 const SLOW_FLOOR: Duration = Duration::from_secs(2);
-/// The same for Python, which may have to start an interpreter. By then, no SQL waits for it.
-const SLOW_PYTHON_FLOOR: Duration = Duration::from_secs(10);
 /// How many of the others a consumer's time is compared with.
 const PEERS: usize = 16;
 /// What a call on rows should give at most, since it may build all of it at once.
@@ -39,6 +39,9 @@ pub struct SharedScan<'a> {
     pub runner: &'a Runner,
     pub lease: &'a Arc<LeasedTask>,
     consumers: Vec<Consumer>,
+    backlog: Backlog,
+    /// It began with a `transform` that reads the backlog, and so cannot begin again.
+    has_transforms: bool,
     /// What their writers may hold together, if they could each take more than their part.
     writers: Option<usize>,
     /// The input that has been computed since the last result.
@@ -74,10 +77,19 @@ impl<'a> SharedScan<'a> {
         mut consumers: Vec<Consumer>,
         writers: Option<usize>,
     ) -> Self {
-        let spool = runner.spool();
-        for consumer in &mut consumers {
-            consumer.held = consumer.run.function.query().map(|_| Held::new(spool.sibling()));
+        let (spool, bundle, has_company) =
+            (runner.spool(), lease.task.bundle.blocks(), consumers.len() > 1);
+        for Consumer { run, held, .. } in &mut consumers {
+            let query = run.function.query().map(|_| Rows::Query(spool.sibling().into()));
+            let table =
+                run.sections().filter(|_| has_company).map(|_| Rows::Table { next: bundle.start });
+            *held = query.or(table).map(Held::new);
         }
+        let transforms = consumers.iter().filter(|it| it.next_block().is_some());
+        let routes =
+            transforms.map(|it| (it.inputs[0], it.run.plan.sources[0].block_column.clone()));
+        let (has_transforms, backlog) =
+            (routes.clone().next().is_some(), Backlog::new(bundle, routes));
         for Consumer { run, .. } in &consumers {
             run.calls.lock().begin_task();
             run.steps.lock().begin_task();
@@ -87,6 +99,8 @@ impl<'a> SharedScan<'a> {
             runner,
             lease,
             consumers,
+            backlog,
+            has_transforms,
             writers,
             done: Span { start, end: start },
             frugal: false,
@@ -100,7 +114,7 @@ impl<'a> SharedScan<'a> {
     pub fn is_shared(&self) -> bool {
         // One that holds rows cannot start again from a checkpoint of those that have left.
         let has_missed = |it: &Consumer| it.held.is_some() && self.done.start > 0;
-        self.consumers.len() > 1 || self.consumers.iter().any(has_missed)
+        self.consumers.len() > 1 || self.has_transforms || self.consumers.iter().any(has_missed)
     }
 
     /// The rows that every consumer can take in one step of blocks.
@@ -160,68 +174,6 @@ impl<'a> SharedScan<'a> {
         }
     }
 
-    /// They go on alone, where no split is granted.
-    fn dismiss_holders_of_a_part(&mut self) {
-        let (task, end) = (&self.lease.task, self.lease.unclaimed().end);
-        for consumer in self.consumers.iter().filter(|consumer| consumer.held.is_some()) {
-            if task.span.start > 0 || end < consumer.run.plan.splitting.extent([]) {
-                self.lease.end(consumer.at, Ending::Unshared);
-            }
-        }
-        self.drop_ended();
-    }
-
-    /// After the last step, runs each Python function on the rows that are held for it.
-    pub async fn call_on_held(&mut self) {
-        let lease = self.lease;
-        self.dismiss_holders_of_a_part();
-        if self.consumers.iter().all(|it| it.held.is_none())
-            || self.done.end < lease.unclaimed().end
-        {
-            return;
-        }
-        self.report();
-        for turn in 0..self.consumers.len() {
-            let Some(held) = self.consumers[turn].held.take() else { continue };
-            let (at, started) = (self.consumers[turn].at, Instant::now());
-            let pass = lease.ended(at).run_until_cancelled(self.pass(turn, held.rows));
-            let outcome = lease.stop.run_until_cancelled(pass).await.flatten();
-            let (is_shared, consumer) = (self.is_shared(), &mut self.consumers[turn]);
-            consumer.run.function.forget();
-            if let Some(Ok(())) = outcome {
-                let span = Span { start: 0, end: self.done.end };
-                let (cost, bytes_read) = (held.cost + started.elapsed(), held.bytes_read);
-                consumer.report(Checkpoint { span, cost, bytes_read }, &self.runner.uploads);
-                continue;
-            }
-            consumer.discard();
-            lease.end(
-                at,
-                outcome.and_then(Result::err).map_or(Ending::Released, |it| ending(it, is_shared)),
-            );
-        }
-    }
-
-    async fn pass(&mut self, turn: usize, rows: Spool) -> Result<(), Fault> {
-        let (run, bundle) =
-            (Arc::clone(&self.consumers[turn].run), self.lease.task.bundle.blocks());
-        let query = run.function.query().expect("only a query's rows are held");
-        let batching = run.function.whole_blocks();
-        let mut pass = Pass::new(rows, query, batching, bundle, &self.runner.spool()).await?;
-        let (at, before) = (self.consumers[turn].at, self.consumers[turn].spent);
-        let is_awaited = self.live().any(|other| other.held.is_some());
-        let allowed = is_awaited.then(|| self.time_left(at, before).max(SLOW_PYTHON_FLOOR));
-        let (consumer, mut output_bytes) = (&mut self.consumers[turn], 0);
-        while let Some(input) = pass.next(output_bytes).await? {
-            let time = allowed.map(|it| it.saturating_sub(consumer.spent - before));
-            let terms = Terms { since: 0, frugal: false, time, batch_bytes: None };
-            output_bytes =
-                consumer.feed(vec![input], StepCache::default(), terms).await?.output_bytes;
-        }
-        self.in_consumers += consumer.spent - before;
-        Ok(())
-    }
-
     /// One consumer's turn, from which it learns its pace.
     async fn serve(
         &mut self,
@@ -243,7 +195,8 @@ impl<'a> SharedScan<'a> {
         };
         let inputs = || (consumer.select(&step.inputs), cache.for_inputs(&consumer.inputs));
         let has_rows = |input: usize| step.sizes[consumer.inputs[input]].rows > 0;
-        let is_idle = || own.rows == 0 || !run.function.may_give_rows(&has_rows);
+        let reads_backlog = consumer.next_block().is_some();
+        let is_idle = || reads_backlog || own.rows == 0 || !run.function.may_give_rows(&has_rows);
         match load {
             Load::Rows | Load::Blocks { .. } if is_idle() => {}
             Load::Blocks { .. } if run.is_row_wise() && own.rows > run.calls.lock().rows() => {
@@ -261,7 +214,8 @@ impl<'a> SharedScan<'a> {
         if let Load::Blocks { rows } = load {
             let (consumer, budget) = (&self.consumers[turn], self.runner.budget);
             let bytes = |size: Size, most: usize| size.bytes as f64 / most as f64;
-            let own = consumer.inputs.iter().unique().map(|at| step.sizes[*at]).sum();
+            let own = consumer.inputs.iter().unique().filter(|_| !reads_backlog);
+            let own = own.map(|at| step.sizes[*at]).sum();
             // Operators hold several copies of their input.
             let own = bytes(own, budget.operators() / if self.frugal { 32 } else { 8 });
             let all = bytes(step.sizes.iter().copied().sum(), budget.spool() * 3 / 4);
@@ -340,6 +294,7 @@ impl<'a> SharedScan<'a> {
         if keeps_output && !self.done.is_empty() {
             self.report();
         }
+        self.consumers.iter_mut().filter(|it| it.held.is_some()).for_each(Consumer::discard);
         for Consumer { run, spent, .. } in &self.consumers {
             run.was_idle.store(spent.is_zero(), Relaxed);
         }

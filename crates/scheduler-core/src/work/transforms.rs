@@ -1,0 +1,62 @@
+//! Decides which Python `transform`s share a task.
+//!
+//! Such a task is never split, and lasts as long as all of its functions together. So it is kept short
+//! beside the work that is left, and has no function that would only hold up the others.
+
+use rebundle_model::BundleId;
+
+use super::arrivals::HOT_FACTOR;
+use super::crews::inputs;
+use crate::Scheduler;
+use crate::run::Run;
+
+/// The most in one task. Each is a process in its slot, and one more would save little.
+const MOST_TRANSFORMS: usize = 16;
+/// A task takes at most this part of the work that is left for each slot.
+const PART_OF_REST: f64 = 0.5;
+/// About twenty times what a byte takes to read. A function that costs more gains nothing by sharing.
+const COSTLY_MS_PER_WEIGHT: f64 = 8e-5;
+
+impl Run {
+    /// Whether it is a Python `transform` without a `SOURCE`.
+    pub(super) fn is_transform(&self) -> bool {
+        self.function().is_some_and(|function| function.is_transform())
+    }
+
+    fn is_costly_transform(&self) -> bool {
+        self.is_transform()
+            && self.record.ms_per_weight().is_some_and(|ms| ms > COSTLY_MS_PER_WEIGHT)
+    }
+}
+
+impl Scheduler {
+    /// Those of the `riders` that may join `lead`, which is among them.
+    pub(super) fn fit_transforms<'a>(
+        &self,
+        lead: &'a Run,
+        mut riders: Vec<&'a Run>,
+        bundle: BundleId,
+    ) -> Vec<&'a Run> {
+        if lead.is_costly_transform() {
+            return vec![lead];
+        }
+        riders.retain(|run| !run.is_costly_transform());
+        let Some(any) = riders.iter().find(|run| run.is_transform()) else { return riders };
+        let weight = inputs(any).weight(bundle) as f64;
+        if weight > HOT_FACTOR * any.record.ordinary_weight.max(inputs(any).mean_weight() as f64) {
+            // SQL must stay free to split it.
+            riders.retain(|run| run.is_transform() == lead.is_transform());
+        }
+        let transforms = riders.iter().filter(|run| run.is_transform());
+        let rest: f64 = transforms.map(|run| run.record.weight_left as f64).sum();
+        let fitting = rest * PART_OF_REST / (weight * self.fleet.slots.max(1) as f64);
+        let mut places =
+            (fitting as usize).clamp(1, MOST_TRANSFORMS) - usize::from(lead.is_transform());
+        riders.retain(|run| {
+            !run.is_transform()
+                || run.seat == lead.seat
+                || (places > 0).then(|| places -= 1).is_some()
+        });
+        riders
+    }
+}
