@@ -68,6 +68,11 @@ const HOT_FACTOR: u64 = 12;
 const LONGEST_BUNDLE_MS: u64 = 20_000;
 
 impl Behaviour {
+    /// Whether it stands for a Python `transform`, which shares a scan although it may never be split.
+    pub fn transforms_table(&self) -> bool {
+        self.splitting != Splitting::Rows && self.salt % 2 == 1
+    }
+
     pub fn choose(dice: &mut Dice, bundles: u64, ms_per_bundle: u64) -> Self {
         use Effect::*;
         let effect = dice.pick(&[Raises, Raises, KillsItsSlot, Hangs, NeedsTheWholeSlot]);

@@ -2,6 +2,7 @@
 
 mod absent;
 mod apart;
+mod backlog;
 mod check;
 mod control;
 mod cross_bundle;

@@ -27,3 +27,4 @@ mod shrinking;
 mod slow_store;
 mod submitting;
 mod tails;
+mod transforms;

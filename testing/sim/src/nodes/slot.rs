@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rebundle_model::plan::RunPlan;
+use rebundle_model::plan::{RunPlan, Splitting};
 use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::worker_link::{Ending, Failure, Progress, Report, SpanResult, Task};
-use rebundle_model::{AttemptId, RunId, Span, TaskId, layout};
+use rebundle_model::{AttemptId, JobId, RunId, Span, TaskId, layout};
 
 use crate::coverage::Seen;
 use crate::env::Env;
@@ -279,6 +279,13 @@ impl Slot {
     fn report(&mut self, env: &mut Env) -> Verdict {
         let work = &mut self.tasks[0];
         let span = Span { start: work.task.span.start, end: work.position as u64 };
+        let is_indivisible = |job: &JobId| self.plans[&job.run].0.splitting == Splitting::Never;
+        if work.task.by_blocks && work.task.jobs.iter().any(is_indivisible) {
+            assert_eq!(work.task.span.len(), work.extent, "a job that is never split was");
+            if span != work.task.span {
+                return Ok(());
+            }
+        }
         if span.is_empty() {
             return Ok(());
         }

@@ -259,7 +259,10 @@ pub(super) fn checked_run(
             read_share: 1.0,
             flow: None,
             columns_read: Default::default(),
-            python: Default::default(),
+            python: Box::new(rebundle_model::slot_link::PythonFacts {
+                transforms_table: request.function.transforms_table(),
+                ..Default::default()
+            }),
             preview: Vec::new(),
         },
         described,

@@ -34,6 +34,7 @@ pub struct Ask {
     pub splitting: Splitting,
     /// A Python function's `SOURCE`.
     pub query: Option<String>,
+    pub transforms_table: bool,
     pub priority: i8,
     pub allow_shrink: bool,
     /// The bundles that only their output can clear.
@@ -51,6 +52,7 @@ impl Ask {
             bundles: None,
             splitting: Splitting::Rows,
             query: None,
+            transforms_table: false,
             priority: 0,
             allow_shrink: false,
             watched: 0..0,
@@ -234,7 +236,11 @@ impl World {
             read_share: 1.0,
             flow: None,
             columns_read: Default::default(),
-            python: Box::new(PythonFacts { query: ask.query.clone(), ..Default::default() }),
+            python: Box::new(PythonFacts {
+                query: ask.query.clone(),
+                transforms_table: ask.transforms_table,
+                ..Default::default()
+            }),
             preview: Vec::new(),
         };
         let checked = CheckedRun {

@@ -1,0 +1,146 @@
+//! Python `transform`s without a `SOURCE`, on a shared scan.
+
+use std::slice::from_ref;
+use std::time::Duration;
+
+use itertools::Itertools;
+use rebundle_model::Span;
+use rebundle_model::worker_link::Ending;
+
+use crate::data::{Shape, logs};
+use crate::harness::{Attempt, Run, Slot, Table, World};
+use crate::transforms::python;
+
+/// The backlog of such a slot holds 104 MiB.
+const MEMORY: u64 = 512 << 20;
+const STATELESS: &str = "STATEFUL = False\nBATCH_ROWS";
+
+/// Gives one row for each call, which tells all that the call got. It then runs the line `last`.
+fn submit(slot: &mut Slot, table: &Table, top: &str, last: &str) -> Run {
+    let code = |answer: &str, last: &str| {
+        python(&format!(
+            "{top}
+import zlib
+calls = itertools.count()
+def transform(batch):
+    ids = batch['id']; block = batch['block_number'][0].as_py()
+    {last}
+    call = 0 if 'STATEFUL' in globals() else next(calls)
+    seen = batch.schema.names, len(batch), batch.nbytes, ids.offset, zlib.crc32(ids.buffers()[1][:8 * len(ids)]), call
+    return {answer}"
+        ))
+    };
+    let honest =
+        "pa.table({'block_number': batch['block_number'], 'seen': pa.nulls(len(ids), 'str')})";
+    let mut run = slot.submit_function(code(honest, ""), from_ref(table));
+    run.plan.function = code("pa.table({'block_number': [block], 'seen': [str(seen)]})", last);
+    run
+}
+
+fn together(slot: &mut Slot, runs: &[Run], span: Span) -> Vec<Attempt> {
+    let task = slot.start_as(&runs.iter().collect_vec(), span, true);
+    slot.follow(&task, |_, _| {})
+}
+
+const ALL: Span = Span { start: 0, end: 1000 };
+
+/// More than a backlog holds.
+fn large(world: &World, sorted: bool) -> Table {
+    let shape = Shape { rows: 40_000, blocks: 950..2050, sorted, width: 3500, seed: 1 };
+    world.table("logs", &[logs(&shape)], 3000)
+}
+
+#[test]
+fn a_transform_gets_the_same_calls_in_company_as_alone_and_all_share_one_read() {
+    let world = World::new();
+    let mut slot = world.slot_apart(MEMORY, Duration::ZERO);
+    let shape = |sorted| Shape { rows: 9000, blocks: 900..2100, sorted, ..Shape::default() };
+    let small = |sorted| world.table("logs", &[logs(&shape(sorted))], 700);
+    for table in [small(true), small(false), large(&world, true)] {
+        let tops = [
+            format!("{STATELESS} = 5000"),
+            format!("{STATELESS} = 777\nCOLUMNS = ['id', 'block_number', 'kind']"),
+            "BATCH_ROWS = 3001\nCOLUMNS = ['block_number', 'id', 'data']".to_owned(),
+            "COLUMNS = ['block_number', 'id']".to_owned(),
+        ];
+        let mut runs = tops.iter().map(|top| submit(&mut slot, &table, top, "")).collect_vec();
+        let query = "SOURCE = 'SELECT block_number, id FROM logs WHERE n = 1'";
+        runs.push(submit(&mut slot, &table, query, ""));
+        runs.push(slot.submit("SELECT block_number, id FROM logs WHERE n = 2", &[&table]));
+        let shared = together(&mut slot, &runs, ALL);
+        let alone = runs.iter().map(|run| slot.complete(run, run.all())).collect_vec();
+        for (at, (shared, alone)) in shared.iter().zip(&alone).enumerate() {
+            assert_eq!((&shared.ending, shared.tiles_from(0)), (&Ending::Finished, 1000), "{at}");
+            let [ours, its] = [shared, alone].map(|it| world.rows(&it.results).into_iter());
+            let is_sql = at == runs.len() - 1;
+            assert!(if is_sql { ours.sorted().eq(its.sorted()) } else { ours.eq(its) }, "{at}");
+        }
+        let bytes = |attempt: &Attempt| attempt.results.iter().map(|it| it.bytes_read).sum::<u64>();
+        assert!(shared.iter().map(bytes).sum::<u64>() <= bytes(&alone[0]) * 11 / 10);
+    }
+}
+
+#[test]
+fn each_fails_alone_and_sees_no_file_of_another() {
+    let world = World::new();
+    let (mut slot, table) = (world.slot_apart(MEMORY, Duration::MAX), large(&world, true));
+    let (stateless, stateful) = (&*format!("{STATELESS} = 2000"), "BATCH_ROWS = 2000");
+    let cases = [
+        (stateless, "assert block < 1100", Some("AssertionError")),
+        (stateful, "block < 1950 or os._exit(3)", Some("code 3")),
+        // Its folder would be emptied between two turns.
+        (stateful, "open('state', 'a').close()", Some("Unshared")),
+        (stateless, "open('cache', 'a').close()", None),
+        (stateful, "assert not os.listdir()", None),
+        // One section is more than the backlog holds.
+        (&format!("{STATELESS} = 65536"), "", Some("Unshared")),
+    ];
+    let runs = cases.map(|(top, last, _)| submit(&mut slot, &table, top, last));
+    for ((shared, run), (.., cause)) in together(&mut slot, &runs, ALL).iter().zip(&runs).zip(cases)
+    {
+        let ending = format!("{:?}", shared.ending);
+        assert!(ending.contains(cause.unwrap_or("Finished")), "{ending}, not {cause:?}");
+        let alone = cause.is_none().then(|| slot.complete(run, run.all()).results);
+        assert_eq!(world.rows(&shared.results), world.rows(&alone.unwrap_or_default()));
+    }
+}
+
+#[test]
+fn one_whose_state_is_evicted_between_its_turns_leaves_without_rows() {
+    let world = World::new();
+    let (mut slot, table) = (world.slot_apart(MEMORY, Duration::MAX), large(&world, true));
+    let hoard = "block == 1000 and globals().update(kept=b'x' * (110 << 20))";
+    let runs = [(); 2].map(|()| submit(&mut slot, &table, "BATCH_ROWS = 2000", hoard));
+    let shared = together(&mut slot, &runs, ALL);
+    assert_eq!((&shared[0].ending, &shared[0].results[..]), (&Ending::Unshared, &[][..]));
+}
+
+#[test]
+fn none_takes_a_part_of_a_bundle_in_company_nor_alone_if_it_keeps_state() {
+    let world = World::new();
+    let table = world.table("logs", &[logs(&Shape::default())], 500);
+    let mut slot = world.slot_apart(MEMORY, Duration::MAX);
+    let runs = ["", &format!("{STATELESS} = 99")].map(|top| submit(&mut slot, &table, top, ""));
+    for span in [Span { start: 0, end: 500 }, Span { start: 500, end: 1000 }] {
+        for part in [&runs[..], &runs[..1]].into_iter().flat_map(|it| together(&mut slot, it, span))
+        {
+            assert_eq!((part.ending, part.results), (Ending::Unshared, Vec::new()));
+        }
+    }
+    let by_blocks = together(&mut slot, &runs[..1], ALL).remove(0);
+    let alone = slot.complete(&runs[0], runs[0].all());
+    assert_eq!(world.rows(&by_blocks.results), world.rows(&alone.results));
+}
+
+#[test]
+fn batches_that_a_function_keeps_are_never_written_over() {
+    let world = World::new();
+    let table = world.table("logs", &[logs(&Shape::default())], 500);
+    let mut slot = world.slot_apart(MEMORY, Duration::MAX);
+    for most in [1, 2, 3, 7] {
+        let top = format!("BATCH_ROWS = 40\nkept = collections.deque(maxlen={most})");
+        let keep = "kept.append((batch, batch.to_pydict())); assert all(a.to_pydict() == b for a, b in kept)";
+        let run = submit(&mut slot, &table, &top, keep);
+        assert!(slot.complete(&run, run.all()).row_count() >= 50);
+    }
+}
