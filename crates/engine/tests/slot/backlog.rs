@@ -13,6 +13,7 @@ use crate::transforms::python;
 
 /// The backlog of such a slot holds 104 MiB.
 const MEMORY: u64 = 512 << 20;
+const NO_CHECKPOINTS: Duration = Duration::from_secs(3600);
 const STATELESS: &str = "STATEFUL = False\nBATCH_ROWS";
 
 /// Gives one row for each call, which tells all that the call got. It then runs the line `last`.
@@ -83,7 +84,7 @@ fn a_transform_gets_the_same_calls_in_company_as_alone_and_all_share_one_read() 
 #[test]
 fn each_fails_alone_and_sees_no_file_of_another() {
     let world = World::new();
-    let (mut slot, table) = (world.slot_apart(MEMORY, Duration::MAX), large(&world, true));
+    let (mut slot, table) = (world.slot_apart(MEMORY, NO_CHECKPOINTS), large(&world, true));
     let (stateless, stateful) = (&*format!("{STATELESS} = 2000"), "BATCH_ROWS = 2000");
     let cases = [
         (stateless, "assert block < 1100", Some("AssertionError")),
@@ -108,7 +109,7 @@ fn each_fails_alone_and_sees_no_file_of_another() {
 #[test]
 fn one_whose_state_is_evicted_between_its_turns_leaves_without_rows() {
     let world = World::new();
-    let (mut slot, table) = (world.slot_apart(MEMORY, Duration::MAX), large(&world, true));
+    let (mut slot, table) = (world.slot_apart(MEMORY, NO_CHECKPOINTS), large(&world, true));
     let hoard = "block == 1000 and globals().update(kept=b'x' * (110 << 20))";
     let runs = [(); 2].map(|()| submit(&mut slot, &table, "BATCH_ROWS = 2000", hoard));
     let shared = together(&mut slot, &runs, ALL);
@@ -119,7 +120,7 @@ fn one_whose_state_is_evicted_between_its_turns_leaves_without_rows() {
 fn none_takes_a_part_of_a_bundle_in_company_nor_alone_if_it_keeps_state() {
     let world = World::new();
     let table = world.table("logs", &[logs(&Shape::default())], 500);
-    let mut slot = world.slot_apart(MEMORY, Duration::MAX);
+    let mut slot = world.slot_apart(MEMORY, NO_CHECKPOINTS);
     let runs = ["", &format!("{STATELESS} = 99")].map(|top| submit(&mut slot, &table, top, ""));
     for span in [Span { start: 0, end: 500 }, Span { start: 500, end: 1000 }] {
         for part in [&runs[..], &runs[..1]].into_iter().flat_map(|it| together(&mut slot, it, span))
@@ -136,7 +137,7 @@ fn none_takes_a_part_of_a_bundle_in_company_nor_alone_if_it_keeps_state() {
 fn batches_that_a_function_keeps_are_never_written_over() {
     let world = World::new();
     let table = world.table("logs", &[logs(&Shape::default())], 500);
-    let mut slot = world.slot_apart(MEMORY, Duration::MAX);
+    let mut slot = world.slot_apart(MEMORY, NO_CHECKPOINTS);
     for most in [1, 2, 3, 7] {
         let top = format!("BATCH_ROWS = 40\nkept = collections.deque(maxlen={most})");
         let keep = "kept.append((batch, batch.to_pydict())); assert all(a.to_pydict() == b for a, b in kept)";

@@ -133,18 +133,21 @@ impl Scan {
         })
     }
 
-    /// This seat's next bundle, and the seats that would read it, this one included.
+    /// This seat's next bundle, and the seats that would read it, this one included. Those with the
+    /// most readers come first, unless it goes `by_cost`.
     pub fn next_for(
         &self,
         seat: usize,
         cheapest: bool,
+        by_cost: bool,
     ) -> Option<(BundleId, impl Iterator<Item = usize> + use<>)> {
         let own = self.by_readers.iter().filter(|(readers, _)| *readers >> seat & 1 == 1);
         let heads = own.filter_map(|(readers, queue)| {
             Some((*readers, *if cheapest { queue.last() } else { queue.first() }?))
         });
-        let (readers, (_, bundle)) =
-            heads.min_by_key(|(readers, head)| (Reverse(readers.count_ones()), *head))?;
+        let count = |readers: &Seats| Reverse(readers.count_ones());
+        let (readers, (_, bundle)) = heads
+            .min_by_key(|(readers, head)| (by_cost.then_some(head.0), count(readers), *head))?;
         Some((bundle, seats_in(readers)))
     }
 }

@@ -68,6 +68,7 @@ struct Terms {
     bundles: u64,
     /// Of a bundle.
     weight: u64,
+    is_transform: bool,
 }
 
 impl Terms {
@@ -139,7 +140,9 @@ impl Scans {
         cheapest: bool,
     ) -> Option<(BundleId, impl Iterator<Item = &RunId>)> {
         let group = &self.0[&seat.group];
-        let (bundle, readers) = group.scan.next_for(seat.index, cheapest)?;
+        // A task may not take all transforms, and the others must not leave a hot bundle until last.
+        let by_cost = !cheapest && group.terms.values().any(|it| it.is_transform);
+        let (bundle, readers) = group.scan.next_for(seat.index, cheapest, by_cost)?;
         Some((bundle, readers.filter_map(|index| group.runs[index].as_ref())))
     }
 
@@ -218,6 +221,7 @@ impl Scheduler {
             sources: function.sources.clone(),
             bundles: run.counts.total,
             weight: inputs.mean_weight(),
+            is_transform: function.is_transform(),
         })
     }
 

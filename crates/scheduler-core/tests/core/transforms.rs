@@ -39,7 +39,8 @@ fn they_share_with_each_other_and_with_sql_until_the_last_bundles() {
     world.add_worker(4);
     let tasks = finish(&mut world);
     assert!(world.bytes_read() < 120 * 10_000 * ROW_BYTES);
-    assert!(tasks[0].jobs.len() == 4 && tasks.last().unwrap().jobs.len() == 1);
+    let sizes = tasks.iter().map(|it| it.jobs.len()).collect_vec();
+    assert!(sizes[0] == 4 && sizes[sizes.len() - 1] < 4, "{sizes:?}");
 }
 
 #[test]
