@@ -13,6 +13,7 @@ use rebundle_model::BlockRange;
 use super::by_block::{Histogram, block_numbers, divide, only};
 use super::gather::Step;
 use crate::batches::visible_bytes;
+use crate::function::Batching;
 use crate::{Fault, Input};
 
 pub struct Backlog {
@@ -67,13 +68,13 @@ impl Backlog {
         Ok(())
     }
 
-    /// The sections of at most so many rows, from the one that begins at `start`, that have been read whole.
-    pub fn sections(&self, route: usize, start: u64, rows: u64) -> Vec<BlockRange> {
+    /// The sections from the one that begins at `start` on, as far as they have been read whole.
+    pub fn sections(&self, route: usize, start: u64, batching: Batching) -> Vec<BlockRange> {
         let histogram = &self.tables[&route].histogram;
         let mut sections =
-            divide(BlockRange { start, ..self.read }, rows, |it| histogram.rows_in(it));
-        if self.read != self.bundle {
-            // Later blocks may belong to it.
+            divide(BlockRange { start, ..self.read }, batching.rows, |it| histogram.rows_in(it));
+        // Later blocks may belong to the last, which shows unless each block is a call.
+        if self.read != self.bundle && !batching.by_block {
             sections.pop();
         }
         sections

@@ -1,8 +1,10 @@
 //! Python `transform`s without a `SOURCE`, on a shared scan.
 
 use std::slice::from_ref;
+use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::{BinaryArray, RecordBatch};
 use itertools::Itertools;
 use rebundle_model::Span;
 use rebundle_model::worker_link::Ending;
@@ -46,22 +48,34 @@ fn together(slot: &mut Slot, runs: &[Run], span: Span) -> Vec<Attempt> {
 const ALL: Span = Span { start: 0, end: 1000 };
 
 /// More than a backlog holds.
-fn large(world: &World, sorted: bool) -> Table {
-    let shape = Shape { rows: 40_000, blocks: 950..2050, sorted, width: 3500, seed: 1 };
-    world.table("logs", &[logs(&shape)], 3000)
+fn large(world: &World) -> Table {
+    let rows = logs(&Shape { rows: 6000, blocks: 990..2010, ..Shape::default() });
+    let mut columns = rows.columns().to_vec();
+    columns[4] = Arc::new(BinaryArray::new_repeated([7; 22_000], rows.num_rows()));
+    world.table("logs", &[RecordBatch::try_new(rows.schema(), columns).unwrap()], 3000)
 }
 
 #[test]
-fn a_transform_gets_the_same_calls_in_company_as_alone_and_all_share_one_read() {
+fn a_transform_gets_the_same_calls_in_company_as_alone_whatever_the_files_order() {
     let world = World::new();
+    let shape = |sorted| Shape { rows: 3000, blocks: 900..2100, sorted, ..Shape::default() };
+    let tables = [true, false].map(|sorted| world.table("logs", &[logs(&shape(sorted))], 700));
+    compare_with_alone(&world, tables);
+}
+
+#[test]
+fn a_transform_gets_the_same_calls_in_several_turns_as_alone() {
+    let world = World::new();
+    compare_with_alone(&world, [large(&world)]);
+}
+
+fn compare_with_alone(world: &World, tables: impl IntoIterator<Item = Table>) {
     let mut slot = world.slot_apart(MEMORY, Duration::ZERO);
-    let shape = |sorted| Shape { rows: 9000, blocks: 900..2100, sorted, ..Shape::default() };
-    let small = |sorted| world.table("logs", &[logs(&shape(sorted))], 700);
-    for table in [small(true), small(false), large(&world, true)] {
+    for table in tables {
         let tops = [
-            format!("{STATELESS} = 5000"),
+            format!("{STATELESS} = 1000"),
             format!("{STATELESS} = 777\nCOLUMNS = ['id', 'block_number', 'kind']"),
-            "BATCH_ROWS = 3001\nCOLUMNS = ['block_number', 'id', 'data']".to_owned(),
+            "BATCH_ROWS = 601\nCOLUMNS = ['block_number', 'id', 'data']".to_owned(),
             "COLUMNS = ['block_number', 'id']".to_owned(),
         ];
         let mut runs = tops.iter().map(|top| submit(&mut slot, &table, top, "")).collect_vec();
@@ -84,11 +98,11 @@ fn a_transform_gets_the_same_calls_in_company_as_alone_and_all_share_one_read() 
 #[test]
 fn each_fails_alone_and_sees_no_file_of_another() {
     let world = World::new();
-    let (mut slot, table) = (world.slot_apart(MEMORY, NO_CHECKPOINTS), large(&world, true));
-    let (stateless, stateful) = (&*format!("{STATELESS} = 2000"), "BATCH_ROWS = 2000");
+    let (mut slot, table) = (world.slot_apart(MEMORY, NO_CHECKPOINTS), large(&world));
+    let (stateless, stateful) = (&*format!("{STATELESS} = 500"), "BATCH_ROWS = 500");
     let cases = [
         (stateless, "assert block < 1100", Some("AssertionError")),
-        (stateful, "block < 1950 or os._exit(3)", Some("code 3")),
+        (stateful, "block < 1900 or os._exit(3)", Some("code 3")),
         // Its folder would be emptied between two turns.
         (stateful, "open('state', 'a').close()", Some("Unshared")),
         (stateless, "open('cache', 'a').close()", None),
@@ -109,9 +123,9 @@ fn each_fails_alone_and_sees_no_file_of_another() {
 #[test]
 fn one_whose_state_is_evicted_between_its_turns_leaves_without_rows() {
     let world = World::new();
-    let (mut slot, table) = (world.slot_apart(MEMORY, NO_CHECKPOINTS), large(&world, true));
+    let (mut slot, table) = (world.slot_apart(MEMORY, NO_CHECKPOINTS), large(&world));
     let hoard = "block == 1000 and globals().update(kept=b'x' * (110 << 20))";
-    let runs = [(); 2].map(|()| submit(&mut slot, &table, "BATCH_ROWS = 2000", hoard));
+    let runs = [(); 2].map(|()| submit(&mut slot, &table, "BATCH_ROWS = 500", hoard));
     let shared = together(&mut slot, &runs, ALL);
     assert_eq!((&shared[0].ending, &shared[0].results[..]), (&Ending::Unshared, &[][..]));
 }

@@ -48,7 +48,9 @@ impl Scheduler {
             riders.retain(|run| run.is_transform() == lead.is_transform());
         }
         let transforms = riders.iter().filter(|run| run.is_transform());
-        let rest: f64 = transforms.map(|run| run.record.weight_left as f64).sum();
+        // The costliest go first, so no bundle that waits weighs more than this one.
+        let waiting = |run: &Run| weight * self.scans.needed_by(run) as f64;
+        let rest: f64 = transforms.map(|it| waiting(it).min(it.record.weight_left as f64)).sum();
         let fitting = rest * PART_OF_REST / (weight * self.fleet.slots.max(1) as f64);
         let mut places =
             (fitting as usize).clamp(1, MOST_TRANSFORMS) - usize::from(lead.is_transform());

@@ -60,7 +60,7 @@ impl SharedScan<'_> {
             self.fit_writers().await;
         }
         self.trim_backlog()?;
-        while self.backlog.bytes() > most {
+        while self.backlog.bytes() + added > most {
             // One section of theirs is too wide.
             let first = self.consumers.iter().filter_map(Consumer::next_block).min();
             self.dismiss_transforms(|next| Some(next) == first)?;
@@ -163,7 +163,7 @@ impl SharedScan<'_> {
         let batching = run.sections().expect("only a `transform` reads the backlog");
         let (column, schema) = (&run.plan.sources[0].block_column, run.columns_of_sections());
         let until = self.end_of_turn(turn, is_awaited && self.live().count() > 1);
-        for blocks in self.backlog.sections(route, *next, batching.rows) {
+        for blocks in self.backlog.sections(route, *next, batching) {
             let rows = self.backlog.rows(route, blocks)?.select(&schema);
             let parts = Parts::new(rows, blocks, column, None, &self.runner.spool()).await?;
             self.give(turn, Pass::Transform(Box::new(Calls::new(parts, batching))), until).await?;
