@@ -19,6 +19,8 @@ const TRUSTED_FOR: Duration = Duration::from_secs(2);
 /// Page tables above this part of the limit are not walked, as they could grow far past it meanwhile.
 /// Shared pages then count in full. Memory that is really used needs a 512th.
 const SPARSE_RATIO: u64 = 8;
+/// A rough figure walks the page tables for at most this part of the time.
+const REST_PER_WALK: u32 = 40;
 /// More than the files that are read usually hold.
 const FILE_BYTES: usize = 2048;
 
@@ -35,6 +37,7 @@ pub struct Footprint {
 /// What was last measured exactly.
 struct Sharing {
     at: Instant,
+    took: Duration,
     /// The bytes that the resident sizes counted more than once.
     repeated: u64,
     members: Vec<Member>,
@@ -63,12 +66,28 @@ impl Footprint {
 
     /// At least what they hold, and just that if it is above `limit`, unless their page tables are huge.
     pub fn bytes(&mut self, slot: &Process, descendants: &[&Process], limit: u64) -> u64 {
+        self.total(slot, descendants, limit, true)
+    }
+
+    /// At least what they hold. It stays cheap while they are near the limit.
+    pub fn rough_bytes(&mut self, slot: &Process, descendants: &[&Process], limit: u64) -> u64 {
+        let has_rested = |it: &Sharing| it.at.elapsed() > it.took * REST_PER_WALK;
+        self.total(slot, descendants, limit, self.sharing.as_ref().is_none_or(has_rested))
+    }
+
+    fn total(
+        &mut self,
+        slot: &Process,
+        descendants: &[&Process],
+        limit: u64,
+        may_walk: bool,
+    ) -> u64 {
         let (resident, members) = self.read(slot, descendants);
         let tables: u64 =
             members.iter().map(|it| it.page_tables).chain(self.page_tables(slot)).sum();
         let pages = match tables > limit / SPARSE_RATIO {
             true => resident,
-            false => self.pages(slot, descendants, (resident, members), limit - tables),
+            false => self.pages(slot, descendants, (resident, members), limit - tables, may_walk),
         };
         let held = tables + pages;
         if held <= limit {
@@ -85,6 +104,7 @@ impl Footprint {
         descendants: &[&Process],
         (resident, members): (u64, Vec<Member>),
         limit: u64,
+        may_walk: bool,
     ) -> u64 {
         if members.len() < 2 {
             return resident;
@@ -95,7 +115,7 @@ impl Footprint {
             None => (resident <= limit).then(|| inherited(members.iter(), &members)),
         };
         if let Some(bound) = repeated.map(|it| resident.saturating_sub(it))
-            && bound <= limit
+            && (bound <= limit || !may_walk)
         {
             return bound;
         }
@@ -187,7 +207,9 @@ impl Sharing {
             let sizes = &rollup.memory_map_rollup.0.first()?.extension.map;
             Some(sizes.get("Anonymous")?.saturating_sub(*sizes.get("Pss_Anon")?))
         };
-        Self { at: Instant::now(), repeated: processes.iter().filter_map(repeated).sum(), members }
+        let at = Instant::now();
+        let repeated = processes.iter().filter_map(repeated).sum();
+        Self { at, took: at.elapsed(), repeated, members }
     }
 
     /// A page stops being shared when a process writes to it, which takes a fault, or ends.

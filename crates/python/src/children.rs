@@ -25,6 +25,9 @@ use crate::shared::Shared;
 /// Past this share of the slot's memory, children go. The rest is a lead over the worker's
 /// watchdog, which would end the whole slot.
 const CROWDED: f64 = 0.75;
+/// While functions take turns in one task, what their next turns need may take this share besides. Rows are
+/// held for them, and each template that went would be made again for every bundle.
+const REPRIEVE: f64 = 0.125;
 /// What the slot's program counts for, however much of it is mapped. That depends on the page cache,
 /// which must not decide whether a function fits.
 const PROGRAM_BYTES: u64 = 15 << 20;
@@ -66,6 +69,9 @@ pub enum Stage {
 
 pub struct Children {
     crowded: u64,
+    reprieve: u64,
+    /// Of each function.
+    holds: Mutex<Vec<Weak<()>>>,
     all: Mutex<Vec<Weak<Child>>>,
     footprint: Mutex<Footprint>,
     /// They have ended. Each is its template's to wait for, or the slot's once that is gone.
@@ -100,12 +106,30 @@ struct State {
 
 impl Children {
     pub fn new(slot_memory: u64) -> Self {
-        let share = std::fs::read_to_string("/dev/shm/python/crowded")
-            .map_or(CROWDED, |it| it.trim().parse().unwrap());
-        let crowded = ((slot_memory as f64 * share) as u64).saturating_sub(PROGRAM_BYTES);
+        let crowded = ((slot_memory as f64 * CROWDED) as u64).saturating_sub(PROGRAM_BYTES);
         let (all, zombies, trimmed, unmapped, is_cramped) = Default::default();
         let (footprint, watching) = (Mutex::new(Footprint::new(0)), Once::new());
-        Self { crowded, all, footprint, zombies, trimmed, unmapped, is_cramped, watching }
+        let (reprieve, holds) = ((slot_memory as f64 * REPRIEVE) as u64, Mutex::default());
+        Self {
+            crowded,
+            reprieve,
+            holds,
+            all,
+            footprint,
+            zombies,
+            trimmed,
+            unmapped,
+            is_cramped,
+            watching,
+        }
+    }
+
+    /// A function's own.
+    pub fn new_hold(&self) -> Hold {
+        let (hold, mut holds) = (Hold::default(), self.holds.lock());
+        holds.retain(|it| it.strong_count() > 0);
+        holds.push(Arc::downgrade(&hold.0));
+        hold
     }
 
     pub fn start(self: &Arc<Self>, mut command: Command, hold: &Hold) -> io::Result<Arc<Child>> {
@@ -182,22 +206,30 @@ impl Children {
         let most =
             self.crowded.saturating_sub(if is_idle { wanted.max(ELBOW_ROOM) } else { wanted });
         let processes = Vec::from_iter(living.iter().map(|it| &it.process));
-        let (mut may_be_crowded, mut used) = (true, most);
+        let take_turns = self.holds.lock().iter().filter(|it| it.strong_count() > 1).count() > 1;
+        let (mut may_be_crowded, mut room) = (true, 0);
         for child in living.iter().filter(|child| !child.state.lock().is_held()) {
             if may_be_crowded {
-                used = footprint.bytes(&slot, &processes, most);
+                let waiting = child.state.lock().template;
+                // To walk the page tables would cost more than to fork it again.
+                let is_parked = waiting.is_some_and(|(stage, _)| stage == Stage::Parked);
+                let is_needed =
+                    !is_parked && waiting.is_some_and(|(_, used)| used.elapsed() < STALE);
+                let most = most + if take_turns && is_needed { self.reprieve } else { 0 };
+                let measure = if is_parked { Footprint::rough_bytes } else { Footprint::bytes };
+                let mut used = measure(&mut footprint, &slot, &processes, most);
                 let least_gain = if used > most { 0 } else { 2 * LEAST_GAIN };
                 if !is_idle && used + ELBOW_ROOM > most && self.shed_code(&slot, least_gain) {
-                    used = footprint.bytes(&slot, &processes, most);
+                    used = measure(&mut footprint, &slot, &processes, most);
                 }
                 self.is_cramped.fetch_or(used + ELBOW_ROOM > most, Relaxed);
-                may_be_crowded = used > most;
+                (may_be_crowded, room) = (used > most, most.saturating_sub(used));
             }
             if may_be_crowded || child.state.lock().has_waited(TEMPLATE_LIFE) {
                 child.evict();
             }
         }
-        most.saturating_sub(used).min(MOST_ROOM)
+        room.min(MOST_ROOM)
     }
 
     /// False if the slot has mapped too little since the last time.

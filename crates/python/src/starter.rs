@@ -129,7 +129,7 @@ pub struct Starter {
 
 impl Starter {
     pub(crate) fn new(common: Arc<Common>, text: &str) -> Self {
-        let (hold, is_small) = Default::default();
+        let (hold, is_small) = (common.environment.children.new_hold(), Default::default());
         Self { common, text: text.to_owned(), hold, is_small }
     }
 
