@@ -49,7 +49,9 @@ Most of its calls gave a sample again in 16 pieces. Many cuts matter only where 
 SQL after seven Python functions took 1.9 to 2.0 CPU seconds, against 1.65 before them. A slot that had ever run Python kept no freed pages, and one that was short of room
 kept dropping its own code to save the templates. It now keeps pages once its Python runs have ended, and evicts idle processes first. That gain was not timed.
 
-## Not built: sharing a scan without `SOURCE`
+## Sharing a scan without `SOURCE`
+
+It was [built later](python-sharing.md). This was the estimate against it.
 
 Only one process can run at a time, so a shared bundle must be held, and read again for each function. By estimate that saves 30 of a function's 200 ms a bundle. But twelve processes
 do not fit in a slot, so each would be forked again, at 40 to 100 ms. Sharing pays only in crews of about three that keep to their slots, or where the store is the limit.

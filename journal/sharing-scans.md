@@ -98,7 +98,7 @@ A run with under an eighth of another's bundles reads alone. A task for twelve i
 than a task for one, and the small run would pay that to save the others almost nothing. For the same
 reason, runs of lower priority join a task only while they are at most half of it.
 
-Row-wise and block-local runs now [share one task](steps.md), whatever their lists of sources. Python without a `SOURCE` reads alone.
+Row-wise and block-local runs now [share one task](steps.md), whatever their lists of sources. Python without a `SOURCE` [came later](python-sharing.md).
 
 ## A hundred on one read
 

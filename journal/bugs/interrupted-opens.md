@@ -13,3 +13,7 @@ a signal whose handler lacks `SA_RESTART` ends it. Python's handlers lack that f
 | Hold them nowhere | Then mapped files escape the scratch limit, and forks cannot read `/proc/self/maps` |
 | Preload an `open` that retries | glibc's `fopen` and `dlopen` would not call it |
 | Preload a handler that restarts only the held calls, by changing the saved registers | Not built. It needs a native library in the sandbox, with code for each processor |
+| Let the gate own the timers, and signal a process only while it is stopped outside a held call | Not built. It would have to emulate three timers, two of which count CPU time, and every tick would stop the process |
+| Start a function that sets a timer again, in an interpreter without a gate | Not built. That costs each bundle 0.3 to 0.6 s, also for a plain `alarm` as a timeout, and a task would have to begin again when its timer is first seen |
+
+The cause is in the kernel, which ends that wait with `ERESTARTSYS` and has no flag against it.

@@ -1,6 +1,7 @@
 //! Python functions: their forms, the check at submit, and their processes.
 
 pub mod client;
+mod sharing;
 mod signed_order;
 mod source;
 
