@@ -1,0 +1,85 @@
+# Python on a shared scan, without `SOURCE`
+
+Twelve `transform`s over one table read it twelve times. The code is `crates/engine/src/task/backlog.rs`, `shared_scan/turns.rs` and
+`crates/scheduler-core/src/work/transforms.rs`.
+
+All figures are from a machine with a load of 50 to 240 on 32 cores, where the same work's CPU time varies by half. Each is one run.
+So trust the bytes, and the shares of one profile, more than the seconds.
+
+## The floor
+
+CPU ms for a bundle of 340,000 logs, in plain Python. A pool reads, calls the function once, and writes. We may not pass the file's `BATCH_ROWS`, which is 16,384 in `bench/python`.
+
+| Function | Pool: read | Function | Write | Function at 16,384 rows | At 65,536 |
+|---|--:|--:|--:|--:|--:|
+| pyarrow, a group by | 23 | 63 | 16 | 54 | 54 |
+| pyarrow, transfers | 140 | 45 | 85 | 51 | 44 |
+| DuckDB, connecting in each call | 57 | 71 | 5 | 966 | 276 |
+| DuckDB, one connection | 88 | 49 | 5 | 120 | 66 |
+| pandas, approvals | 91 | 216 | 14 | 213 | 171 |
+| pandas, prices | 70 | 148 | 4 | 181 | 151 |
+| Polars, ticks | 53 | 12 | 2 | 31 | 17 |
+| Polars, transfers | 93 | 102 | 96 | 102 | 90 |
+| Four row loops together | 318 | 3,540 | 54 | 3,319, by the block | |
+
+**So the aims of 1.5 for twelve at once, and of 0.5 at worst, are beyond the floor.** The pool takes 5,460 for the twelve, and their calls alone take 5,040.
+With one read and nothing else, the twelve reach 1.0, and the seven without the DuckDB that connects reach 1.4. That one cannot pass 0.14.
+
+## Where a lone run's time went
+
+DuckDB with one connection, over 48 bundles on 8 slots: 1.93 s, against the pool's 0.97.
+
+| Part | CPU ms a bundle | Wait |
+|---|--:|---|
+| The submit and its check | 5 | 0.2 s, before any task. It is 0.07 to 0.28 s for the others, and 0.7 s for one that finds few rows and is searched for |
+| Fetching | 7 | |
+| LZ4, parsing, gathering | 30 | |
+| The copy into shared memory, and the socket | 15 | |
+| The rest of the slot: digest, writer, kernel | 26 | |
+| Python, of which about 10 are the runner's | 178 | |
+| The worker's watchdog | 5 | |
+| Idle slots at the end, and the commit | | About 0.1 s |
+
+A fork takes 2 to 3 ms, its exit 3 to 6, and its first call 3 to 20 more than a later one, for 800 to 3,500 page faults. A scan takes about 55.
+
+## Options
+
+| Option | |
+|---|---|
+| Every process alive, and called in each step | Twelve take about 500 MiB with their templates. An evicted one is forked again for every step, which costs more than its own scan |
+| Crews of three or four that keep to their slots | Not built. It needs the worker to keep a slot for a crew, and reads three or four times |
+| Share only the fetched bytes | The worker's cache does that. It saves 7 ms of the 55 |
+| Hold the whole bundle, as for a `SOURCE` | An ordinary one takes 90 MiB and a hot one has no bound. Scratch may be in RAM, where it counts as the slot's memory |
+| **A backlog of 104 MiB, worked off in turns** | One turn each for an ordinary bundle, flat memory and no scratch |
+
+A function's sections are cut from the backlog by the rule that cuts them alone, so its calls are the same. One process runs at a time. Between turns it is parked under
+[the old rule](python-parking.md), so no function sees another's files. One that keeps state is evicted last. If it is evicted, or cannot be parked, it leaves the task without a result.
+
+Such a task is never split. So the scheduler gives it at most half of the work that is left for each slot, keeps SQL out of it on a hot bundle, and leaves out a function that costs twenty
+times its read. A function that keeps state still has one position alone, and counts blocks only in company.
+
+The ordered digest of a function that is called by the block, and gives rows of other blocks, may differ with its company. That only rewrites an unchanged bundle.
+
+## What went wrong
+
+- **The first build took 146 CPU seconds for seven functions, where reading alone took 88,** although it read 1.3 GB and not 4.2. Parked processes filled the slot to its line, so its watcher
+  walked every process's page tables every 10 ms: 26% of all samples. Templates were evicted too, and made again. Parked processes now go by the quick bound, and templates get an eighth more room while functions take turns.
+- Raising the line to 7/8 for everything gave 86 and 123. It was not kept, since a lone function needs its lead over the watchdog.
+- Bundles that the most runs need went first. So a transform that had found no place in a hot bundle's task did that bundle last. Scans with transforms now go by cost.
+
+## The runner
+
+CPU ms a bundle outside the function, with the process's side alone.
+
+| Function | Before | After | By |
+|---|--:|--:|---|
+| A row loop | 190 | 73 | A table is not passed through Arrow's C interface, and a schema is checked once |
+| Polars, transfers | 46 | 30 | numpy sums the lengths of views |
+| pandas, prices | 30 | 21 | An index without a name is not converted |
+
+`pa.array` also skips its checks for a list of plain text, bytes or integers. A function that keeps its last batch, as DuckDB's `register` does, got the next by socket: 3 ms a bundle. Shared memory now holds up to three.
+
+## What stands in the way
+
+The function's fixed cost for each call, which only its author can cut, by `BATCH_ROWS`. Then the check, which is a tenth or more of a run of two seconds and nothing of a long one.
+`transform_bundle` without a `SOURCE` still reads alone.
