@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::Table;
 use crate::script::chain::{BLOCKS, BUNDLE_BLOCKS, Chain, Dataset, Row, blocks_of};
-use crate::script::export::{File, Flaw};
+use crate::script::export::{File, Flaw, Layout};
 use crate::script::{Import, Mode};
 
 /// A stretch without rows is nothing odd up to so many mean steps between blocks with rows.
@@ -24,6 +24,8 @@ pub struct Version {
     pub tip: u32,
     /// How many its source had had by then.
     pub retractions: usize,
+    /// The files that those took rows from, as they were imported.
+    retracted: Vec<File>,
     blocks: Vec<Block>,
 }
 
@@ -64,7 +66,22 @@ impl Version {
         let kept = previous.filter(|_| !matches!(import.mode, Mode::Plain | Mode::Replace));
         let until = import.retracts_from().unwrap_or(BLOCKS);
         let mut files = kept.map(|it| it.files.clone()).unwrap_or_default();
+        let mut retracted = previous.map(|it| it.retracted.clone()).unwrap_or_default();
+        retracted.extend(
+            files.iter().filter(|it| it.rows.last().is_some_and(|it| it.block >= until)).cloned(),
+        );
         files.iter_mut().for_each(|it| it.rows.retain(|row| row.block < until));
+        // An append passes over a retracted file that was no shard, once the source covers its blocks again.
+        let may_pass_over = import.mode == Mode::Append
+            && match import.export.layout {
+                Layout::Partitions | Layout::RangedShards(_) => false,
+                Layout::Shards(_) | Layout::Dealt => import.export.files == 1,
+                Layout::Ranges | Layout::BundleParts | Layout::Days | Layout::Sorted(_) => true,
+            };
+        new.retain(|file| {
+            let is_covered = |it: &Self| file.rows.last().is_some_and(|row| row.block < it.tip);
+            !(may_pass_over && kept.is_some_and(|it| it.has_retracted(file) && is_covered(it)))
+        });
         let is_held = |row: &Row| {
             row.block < until && kept.is_some_and(|it| it.rows.binary_search(row).is_ok())
         };
@@ -119,6 +136,7 @@ impl Version {
             rows,
             tip,
             retractions,
+            retracted,
             blocks,
         };
         version.mark_silences();
@@ -169,6 +187,10 @@ impl Version {
         self.blocks
             .iter()
             .any(|it| it.rows == 0 && (it.is_vouched || it.was_vouched || it.is_named))
+    }
+
+    pub fn has_retracted(&self, file: &File) -> bool {
+        self.retracted.iter().any(|it| (&it.rows, it.load) == (&file.rows, file.load))
     }
 
     /// Whether its files vouch for all blocks of a bundle that have rows, and leave none unsure.
