@@ -67,6 +67,22 @@ The ordered digest of a function that is called by the block, and gives rows of 
 - Raising the line to 7/8 for everything gave 86 and 123. It was not kept, since a lone function needs its lead over the watchdog.
 - Bundles that the most runs need went first. So a transform that had found no place in a hot bundle's task did that bundle last. Scans with transforms now go by cost.
 
+## Result
+
+The seven vectorised functions at once, on 8 slots, after a warm-up. These are test builds, whose own code is slower than a release's. Rows were not compared here, only in the tests.
+
+| Bundles | | Wall s | CPU s | Of that, Python in the kernel | MiB read |
+|---|---|--:|--:|--:|--:|
+| 48 of 335,000 logs | Each reads alone | 14.5 | 107 | 2.5 | 4,230 |
+| | Shared | 16.9 | 114 | 10.4 | 1,696 |
+| | Shared, in slots of 625 MiB | 16.0 | 107 | 7.6 | 1,554 |
+| | Shared, in slots of 1 GiB | 14.8 | 96 | 2.2 | 1,446 |
+| 200 of 5,000 logs | Each reads alone | 3.4 | 22.5 | 1.4 | 461 |
+| | Shared | 3.7 | 21.5 | 1.5 | 131 |
+
+**So sharing reads 60 to 70% less, and is no faster where the CPU is the limit.** In a default slot the backlog leaves no room for parked processes, so most turns begin with a fork,
+which costs what the scan saved. Its long tasks also leave more slots idle at the end. It was kept, since the store is what limits a large cluster. That gain was not timed.
+
 ## The runner
 
 CPU ms a bundle outside the function, with the process's side alone.
@@ -82,4 +98,6 @@ CPU ms a bundle outside the function, with the process's side alone.
 ## What stands in the way
 
 The function's fixed cost for each call, which only its author can cut, by `BATCH_ROWS`. Then the check, which is a tenth or more of a run of two seconds and nothing of a long one.
+
+In a shared scan, memory: a backlog of views into the pages, at about half the size, or crews that keep to their slots, would let processes stay parked.
 `transform_bundle` without a `SOURCE` still reads alone.
