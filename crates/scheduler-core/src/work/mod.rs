@@ -29,6 +29,7 @@ mod sparing;
 mod stage_cuts;
 mod stages;
 mod stragglers;
+mod transforms;
 mod window;
 mod workers;
 

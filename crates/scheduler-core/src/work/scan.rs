@@ -145,11 +145,13 @@ impl Scan {
         })
     }
 
-    /// This seat's next bundle, and the seats that would read it, this one included.
+    /// This seat's next bundle, and the seats that would read it, this one included. Those with the
+    /// most readers come first, unless it goes `by_cost`.
     pub fn next_for(
         &self,
         seat: usize,
         cheapest: bool,
+        by_cost: bool,
     ) -> Option<(BundleId, impl Iterator<Item = usize> + use<>)> {
         let own = self.by_readers.iter().filter(|(readers, _)| *readers >> seat & 1 == 1);
         let heads = own.filter_map(|(readers, queue)| {
@@ -158,7 +160,8 @@ impl Scan {
         let widest =
             heads.clone().min_by_key(|(readers, head)| (Reverse(readers.count_ones()), *head))?;
         let (_, (Reverse(usual), _)) = widest;
-        let hot = heads.filter(|(_, (cost, _))| !cheapest && cost.0 / HOT > usual);
+        let factor = if by_cost { 1 } else { HOT };
+        let hot = heads.filter(|(_, (cost, _))| !cheapest && cost.0 / factor > usual);
         let (readers, (_, bundle)) = hot.min_by_key(|(_, head)| *head).unwrap_or(widest);
         Some((bundle, seats_in(readers)))
     }
