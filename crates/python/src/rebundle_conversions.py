@@ -54,6 +54,8 @@ POLARS_CONVERSIONS = ("__arrow_c_stream__", "to_arrow")
 FLOAT_BITS = {2: 11, 4: 24, 8: 53, 16: 53}
 TIMES = (datetime.date, datetime.time)
 UNNAMED = "(unnamed)"
+# Of the types that `check_cast` has nothing to say about.
+UNCHECKED_TYPES = {it.id for it in (pa.binary(), pa.bool_(), pa.float64(), pa.string())}
 
 Conversion = Callable[..., Any]
 
@@ -85,6 +87,7 @@ class CheckingFinder:
     ) -> ModuleSpec | None:
         adapt = {
             "duckdb": adapt_duckdb,
+            "pandas.io.sql": adapt_read_sql,
             "polars": adapt_polars,
             "pyarrow.pandas_compat": adapt_pandas,
         }.get(name)
@@ -260,8 +263,10 @@ def check_polars_type(polars: Any, name: str, kind: Any) -> None:
 def adapt_pandas(compat: Any) -> None:
     """Takes the module of pyarrow through which every frame of pandas is converted."""
 
+    signature = functools.cache(inspect.signature)
+
     def of_frame(convert: Conversion, frame: Any, *args: Any, **options: Any) -> Any:
-        given = inspect.signature(convert).bind(frame, *args, **options).arguments
+        given = signature(convert).bind(frame, *args, **options).arguments
         columns, schema = list(frame.items()), given.get("schema")
         for level, name in enumerate(frame.index.names):
             if name is not None and given.get("preserve_index") is not False:
@@ -275,8 +280,29 @@ def adapt_pandas(compat: Any) -> None:
     wrap(compat, ["dataframe_to_arrays"], of_frame)
 
 
+def adapt_read_sql(sql: Any) -> None:
+    """Unless told otherwise, `pd.read_sql` makes doubles of decimals, and of integers beside a null."""
+
+    def of_rows(convert: Conversion, data: Any, *args: Any, **options: Any) -> Any:
+        frame = convert(data, *args, **options)
+        for place, (name, kind) in enumerate(frame.dtypes.items()):
+            for row in data if kind.kind == "f" else ():
+                value = (list(row.values()) if isinstance(row, dict) else row)[place]
+                if not rebundle_decimals.keeps_its_digits(value):
+                    raise Misuse(
+                        f"column `{name}` holds {value}, which `read_sql` would round to a double",
+                        'pass `coerce_float=False, dtype_backend="pyarrow"`, or cast the column '
+                        "to `DOUBLE` in the SQL",
+                    )
+        return frame
+
+    wrap(sql, ["_convert_arrays_to_dataframe"], of_rows)
+
+
 def of_column(convert: Conversion, obj: Any, type: Any = None, *args: Any, **options: Any) -> Any:
     """In place of `pa.array`, whose parameters these are."""
+    if obj.__class__ is list and not args and not options and is_plainly_exact(obj, type):
+        return convert(obj, type)
     given = dict(zip(("mask", "size"), args, strict=False)) | options
     kind = pa.lib.ensure_type(type, allow_none=True)
     if isinstance(obj, Iterator):
@@ -291,6 +317,15 @@ def of_column(convert: Conversion, obj: Any, type: Any = None, *args: Any, **opt
     elif caller != "pyarrow.pandas_compat":  # A whole frame has been checked.
         check_values(obj, kind, given.get("mask"))
     return convert(obj, type, *args, **options)
+
+
+def is_plainly_exact(values: list[Any], kind: Any) -> bool:
+    """Spares the usual columns of a loop over rows the checks that could find nothing in them."""
+    if kind.__class__ is not pa.DataType:
+        return False
+    if kind.id in UNCHECKED_TYPES:
+        return True
+    return pa.types.is_integer(kind) and set(map(type, values)) <= {int, type(None)}
 
 
 def of_scalar(convert: Conversion, value: Any, type: Any = None, **options: Any) -> Any:

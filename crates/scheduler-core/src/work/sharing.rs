@@ -6,14 +6,12 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::BundleState;
-use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleId, BundleSet, JobId, RunId, Tick};
 
 use super::heat::Heat;
 use super::outlook::Blame;
 use super::scan::{MAX_SEATS, Need, Scan, rounded};
-use super::sources::Inputs;
 use crate::job::Job;
 use crate::run::Run;
 use crate::runs::Review;
@@ -70,6 +68,7 @@ struct Terms {
     bundles: u64,
     /// Of a bundle.
     weight: u64,
+    is_transform: bool,
 }
 
 impl Terms {
@@ -141,7 +140,9 @@ impl Scans {
         cheapest: bool,
     ) -> Option<(BundleId, impl Iterator<Item = &RunId>)> {
         let group = &self.0[&seat.group];
-        let (bundle, readers) = group.scan.next_for(seat.index, cheapest)?;
+        // A task may not take all transforms, and the others must not leave a hot bundle until last.
+        let by_cost = !cheapest && group.terms.values().any(|it| it.is_transform);
+        let (bundle, readers) = group.scan.next_for(seat.index, cheapest, by_cost)?;
         Some((bundle, readers.filter_map(|index| group.runs[index].as_ref())))
     }
 
@@ -163,20 +164,23 @@ impl Scans {
 
     fn update(&mut self, run: &Run, bundle: BundleId, heat: &Heat) {
         let (Some(seat), Some(inputs)) = (run.seat, &run.inputs) else { return };
-        let need =
-            match run.jobs.get(&bundle).map(Job::working) {
-                _ if !run.wants(bundle) => Need::Nothing,
-                None => Need::Shared,
-                Some(Some(job))
-                    if !job.regrouping
-                        && !job.recording
-                        && (job.leases.is_empty() || !run.needs_whole_bundles())
-                        && !job.free(inputs.extent(bundle, job.by_blocks)).is_empty() =>
-                {
-                    if job.alone { Need::Alone } else { Need::Shared }
+        let need = match run.jobs.get(&bundle).map(Job::working) {
+            _ if !run.wants(bundle) => Need::Nothing,
+            None => Need::Shared,
+            Some(Some(job))
+                if !job.regrouping
+                    && !job.recording
+                    && (job.leases.is_empty() || !run.needs_whole_bundles())
+                    && !job.free(inputs.extent(bundle, job.by_blocks)).is_empty() =>
+            {
+                if job.alone || run.is_transform() && !job.is_blank() {
+                    Need::Alone
+                } else {
+                    Need::Shared
                 }
-                Some(_) => Need::Nothing,
-            };
+            }
+            Some(_) => Need::Nothing,
+        };
         let cost = || {
             let factor = heat.factor(inputs.main_table(), bundle);
             rounded(inputs.weight(bundle).saturating_mul(factor), run.counts.total)
@@ -215,10 +219,11 @@ impl Scheduler {
 
     fn terms(&self, run: &Run) -> Option<Terms> {
         let (function, inputs) = run.function().zip(run.inputs.as_ref())?;
-        (self.config.share_scans && can_share(run, inputs)).then(|| Terms {
+        (self.config.share_scans && can_share(run)).then(|| Terms {
             sources: function.sources.clone(),
             bundles: run.counts.total,
             weight: inputs.mean_weight(),
+            is_transform: function.is_transform(),
         })
     }
 
@@ -348,13 +353,9 @@ impl Scheduler {
     }
 }
 
-/// A function that sees a bundle whole, or Python that is fed by the scan, may need all of a slot's memory.
-fn can_share(run: &Run, inputs: &Inputs) -> bool {
-    inputs.splitting != Splitting::Never
-        && run.function().is_some_and(|spec| {
-            (spec.function.language == Language::Sql || spec.has_query)
-                && spec.sources.iter().map(|pin| pin.id).all_unique()
-        })
+fn can_share(run: &Run) -> bool {
+    run.function()
+        .is_some_and(|it| it.can_share() && it.sources.iter().map(|it| it.id).all_unique())
         && run.staging().is_none()
         && !run.record.alone
         && run.record.probes.is_none()
