@@ -260,7 +260,8 @@ pub(super) fn checked_run(
             flow: None,
             columns_read: Default::default(),
             python: Box::new(rebundle_model::slot_link::PythonFacts {
-                transforms_table: request.function.transforms_table(),
+                // A crowd is there to compete for places, which runs that share need not.
+                transforms_table: request.function.transforms_table() && !env.scenario.is_crowd(),
                 ..Default::default()
             }),
             preview: Vec::new(),
