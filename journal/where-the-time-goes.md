@@ -156,10 +156,10 @@ The first small run took 87 s, and the others 2 to 12 s. That was not traced.
 | | Measured |
 |---|---|
 | A shared task of a hot bundle outgrows its slot | 65 slots killed, and those bundles read four times or more |
-| Some check of an import without `log_index` runs on one worker | Logs and transactions took 255 s. The traces had not ended after 830 s |
+| Imports are slow at this size | Logs and transactions took 255 s. The traces had not ended after 830 s, since a column of only nulls had one worker read every file again. That is mended, but not timed |
 | An inspection has no backup | On one slow worker, an inspection had used 4 CPU seconds after 409 s |
-| The first submit of a join by hash alone indexes both tables | Not ended after 500 s, for 13 billion rows |
-| Inspections are outside the window | Beside that check, three first runs did an eighth of their bundles in 70 s, and the rest in 50 s |
+| The first submit of a join by hash alone indexes both tables | Not ended after 440 s, for 13 billion rows |
+| Inspections are outside the window | Beside that check and just after it, three first runs did an eighth of their bundles in 70 s, and the rest in 50 s |
 | Uploads wait for a slow holder, though another key would go elsewhere | The slowest 1% of uploads of 1 MiB took 17 times the typical one |
 
 The second question has only half an answer. 104 slots moved 1.0 GB/s without steering, on 20 store machines. 800 moved 22 GB/s with it, on 184, until the catalog held them back.

@@ -24,7 +24,11 @@ type Shape = BTreeMap<String, DataType>;
 
 /// A name without its case and punctuation.
 pub(crate) fn plain(name: &str) -> String {
-    name.chars().filter(|char| char.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+    plain_chars(name).collect()
+}
+
+fn plain_chars(name: &str) -> impl Iterator<Item = char> {
+    name.chars().filter(|char| char.is_alphanumeric()).flat_map(char::to_lowercase)
 }
 
 /// With its block, each of these names a log.
@@ -36,7 +40,8 @@ pub(crate) const TRACE: [&str; 2] = ["traceaddress", "calltraceaddress"];
 
 /// The column that has the first of these [`plain`] names that any has.
 pub(crate) fn first_of(columns: &[SourceColumn], names: &[&str]) -> Option<SourceColumn> {
-    names.iter().find_map(|name| columns.iter().find(|it| plain(&it.name) == *name)).cloned()
+    let named = |name: &&str| columns.iter().find(|it| plain_chars(&it.name).eq(name.chars()));
+    names.iter().find_map(named).cloned()
 }
 
 /// Whether these are the columns of logs that nothing has decoded, which have one row for each log.
