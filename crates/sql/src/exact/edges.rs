@@ -19,6 +19,7 @@ use super::extremes;
 use super::lenient::can_fail;
 use super::odd_values::Mend;
 use super::wrapped::Around;
+use crate::errors::refuse;
 
 /// Runs after type coercion.
 #[derive(Debug)]
@@ -87,6 +88,16 @@ fn scalar(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>> {
             if text.get_type(schema)?.is_string() =>
         {
             mended(Mend::Floor)
+        }
+        // It would take 20240101 for seconds or days, whatever the format says.
+        (name, [value, _, ..])
+            if (name.starts_with("to_timestamp") || matches!(name, "to_date" | "to_unixtime"))
+                && value.get_type(schema)?.is_numeric() =>
+        {
+            return refuse(
+                format!("`{name}` of a number with a format"),
+                "cast the number to text",
+            );
         }
         ("array_slice", [_, _, _, _]) => mended(Mend::Stride),
         ("array_sort", [_, order @ ..]) if order.iter().any(|it| it.as_literal().is_none()) => {
