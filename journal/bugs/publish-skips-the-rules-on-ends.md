@@ -13,4 +13,4 @@ Only an import that a source has nowhere beside another can have taken that one'
 
 **Tests:** `a_publish_loses_no_rows_while_a_source_lags` and `a_publish_shortens_no_arm_of_a_union_of_chains`.
 
-**Left as it is:** A table without blocks has no gaps. On complete imports it takes a join to a source that begins later, or a declared replacement that ends earlier, as any free edit.
+**Left over:** A table without blocks had no gaps, which [is mended too](total-loses-ranges-of-blocks.md).

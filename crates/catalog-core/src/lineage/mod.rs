@@ -34,4 +34,5 @@ pub mod same_rows;
 pub(crate) mod sets;
 pub mod stale;
 pub mod survey;
+pub mod totalled;
 pub mod whole;

@@ -57,6 +57,10 @@ pub struct Provenance {
     /// Those tables themselves.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sizes: BTreeMap<TableId, Size>,
+    /// Of a run whose rows have no blocks: the sources that it totalled, as one group. One that reads only
+    /// other totals has their groups.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub totalled: Vec<Vec<Totalled>>,
     /// As its submit found them.
     #[serde(default, skip_serializing_if = "ChainChanges::is_empty")]
     pub chains: ChainChanges,
@@ -142,6 +146,15 @@ impl Voids {
         self.0.iter().for_each(|(import, its)| found.add(*import, &its.intersection(blocks)));
         found
     }
+}
+
+/// The blocks of a source when a total was made of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Totalled {
+    /// Those that it had from each import behind it.
+    pub imports: BTreeMap<TableId, BlockSet>,
+    /// From the first that it was sure of to the last.
+    pub known: BlockSet,
 }
 
 /// Of a table when it was read whole.

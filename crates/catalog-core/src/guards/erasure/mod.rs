@@ -12,6 +12,7 @@ mod overhang;
 mod reasons;
 mod rule;
 mod swaps;
+mod totals;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -38,6 +39,7 @@ use crate::lineage::pinned::Pinned;
 use crate::lineage::run_input::RunInput;
 use crate::lineage::sets::pages;
 use crate::lineage::survey::BUNDLES_PER_READ;
+use crate::lineage::totalled;
 use crate::state::provenance::{Holes, Provenance};
 use crate::state::records::{Content, Table};
 use crate::state::store::Typed;
@@ -130,6 +132,9 @@ pub fn of_publish(
             })?;
         }
     }
+    for (made, _) in published.made(&every_bundle())? {
+        totals::refuse_fewer_blocks(&target, &made)?;
+    }
     let unproven = BundleSet::from_iter(unproven);
     let lagging = Overhang::of_publish(&published, &target)?.into_iter();
     let lagging = lagging.map(|(its, it)| (its.difference(&unproven), Demand::Overhang(it)));
@@ -160,8 +165,12 @@ pub(crate) fn open(
     input: &RunInput,
     behind: &mut Provenance,
 ) -> Result<Holes> {
+    if target.is_lookup {
+        behind.totalled = totalled::of_run(input)?;
+    }
     if request.guarded {
         lookups::refuse_smaller_namesakes(target, input.bundles, behind)?;
+        totals::refuse_fewer_blocks(target, behind)?;
     }
     let mut functions = vec![request.digest.clone()];
     if let Some(remaking) = request.remaking() {

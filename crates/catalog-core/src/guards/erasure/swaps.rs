@@ -9,6 +9,7 @@ use super::import::KnownImports;
 use super::output::{Comparison, Demand};
 use super::overhang::Overhang;
 use super::rule::{NewRows, Replacement, Verdict};
+use super::totals;
 use crate::lineage::cache::Cache;
 use crate::lineage::making::Making;
 use crate::lineage::pinned::Pinned;
@@ -80,6 +81,15 @@ impl Swaps {
             return Ok(None);
         }
         let (old, behind) = (self.behind(records, held.made_by())?, self.behind(records, job)?);
+        // An older run may have totalled more blocks since this one was opened.
+        if target.is_lookup()
+            && !run.may_shrink
+            && run.repairs.is_none()
+            && let Some(it) = totals::refusal(records, &target.name, [&old, &behind])?
+        {
+            let reason = format!("{}; {}", it.message, it.hint.unwrap_or_default());
+            return Ok(Some(Objection::Refused(reason)));
+        }
         let mut demand = None;
         if let Some(rule) = self.rule(records, (job, run), held)? {
             let censuses = Censuses::load(records, rule.needs(job.bundle))?;

@@ -7,6 +7,7 @@ mod functions;
 mod losses;
 mod older_tables;
 mod sources;
+mod totals;
 mod trials;
 mod upgrades;
 
