@@ -40,6 +40,12 @@ impl Budget {
         }
     }
 
+    /// Whether a task of blocks leaves no room for the next one's first bytes. With more input than it
+    /// can hold, its reads are still at their limit when its writers have grown to theirs.
+    pub fn is_filled(self, input: usize, consumers: usize) -> bool {
+        consumers > 1 && input > self.scan() + self.extra_fetch(consumers)
+    }
+
     /// The pool of fetched input, open row groups and output on its way to the store.
     ///
     /// `streams` says that the running task needs no other memory: it is row-wise SQL.

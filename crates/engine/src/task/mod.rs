@@ -83,6 +83,8 @@ pub struct Prepared {
     /// What its writers may hold together, if they could each take more than their part.
     writers: Option<usize>,
     credit: Option<OwnedSemaphorePermit>,
+    /// It keeps its credit while it runs, so that no other task fetches beside it.
+    fills_slot: bool,
 }
 
 /// What has been started for each source.
@@ -138,8 +140,7 @@ impl Runner {
         if lease.stop.is_cancelled() {
             return None;
         }
-        let bytes: u64 = lease.task.inputs.iter().flatten().map(|file| file.bytes).sum();
-        let credit = self.prefetch_credits.take(bytes.try_into().unwrap_or(usize::MAX)).await;
+        let credit = self.prefetch_credits.take(input_bytes(&lease)).await;
         lease.stop.run_until_cancelled(self.end_by_tests(&lease, &runs, &filters)).await;
         self.begin(lease, runs, &filters, Some(credit))
     }
@@ -186,10 +187,12 @@ impl Runner {
         let writers = self.budget.writers(row_wise).min(memory * runs.len());
         let is_sql = runs.iter().all(|(_, run)| run.plan.function.language == Language::Sql);
         let mut limits = self.budget.pool(row_wise && is_sql, writers);
+        let mut fills_slot = false;
         if is_sql && !row_wise && (runs.len() > 1 || unit == Splitting::Blocks) {
             let extra = self.budget.extra_fetch(runs.len());
             reads.add_fetch_memory(extra);
             limits.total += extra;
+            fills_slot = self.budget.is_filled(input_bytes(&lease), runs.len());
         }
         for Source { options, .. } in &mut reads.sources {
             (options.read_ahead, options.filters) = (limits.read_ahead, filters.clone());
@@ -201,7 +204,7 @@ impl Runner {
         let consumers = runs.into_iter().zip(reads.inputs.clone()).map(consumer).collect_vec();
         let runs = consumers.iter().map(|consumer| Arc::clone(&consumer.run)).collect_vec();
         let scans = self.first_scans(&runs, &reads, &lease);
-        Some(Prepared { lease, consumers, reads, scans, limits, writers, credit })
+        Some(Prepared { lease, consumers, reads, scans, limits, writers, credit, fills_slot })
     }
 
     fn first_scans(&self, runs: &[Arc<Loaded>], reads: &Reads, lease: &LeasedTask) -> FirstScans {
@@ -222,8 +225,9 @@ impl Runner {
     }
 
     pub async fn run(&self, task: Prepared) {
-        let Prepared { lease, consumers, reads, mut scans, limits, writers, credit } = task;
-        drop(credit);
+        let Prepared { lease, consumers, reads, mut scans, limits, writers, credit, fills_slot } =
+            task;
+        let _credit = credit.filter(|_| fills_slot);
         lease.start();
         self.stores.io.set_limits(limits);
         // The last task's output may still hold memory that this one's function needs.
@@ -261,6 +265,11 @@ impl Runner {
         self.uploads.close();
         self.uploads.wait().await;
     }
+}
+
+fn input_bytes(lease: &LeasedTask) -> usize {
+    let bytes: u64 = lease.task.inputs.iter().flatten().map(|file| file.bytes).sum();
+    bytes.try_into().unwrap_or(usize::MAX)
 }
 
 /// Bytes that may be held. A request for more than there is waits for all of it.

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use object_store::ObjectStoreExt;
 use rebundle_model::plan::Splitting;
 use rebundle_model::slot_link::FromSlot;
 use rebundle_model::worker_link::Ending;
@@ -348,6 +349,39 @@ fn window_partitions_that_cross_batches_are_whole() {
         let rows = world.rows(&slot.complete(&run, run.all()).results);
         assert!(rows.len() == 60_000 && rows.iter().all(|row| row.ends_with(&format!("|{size}"))));
     }
+}
+
+/// The second task's file is away while the first is suspended, so to fetch it then would fail.
+#[test]
+fn nothing_is_fetched_ahead_beside_a_shared_task_that_fills_the_slot() {
+    let world = World::new();
+    let (large, _) = cramped(&world, Shape::default());
+    let small = world.table("small", &[logs(&Shape { rows: 50, ..Shape::default() })], 50);
+    let (access, link) = world.access_over(Condition::UploadsCut);
+    let mut slot = world.slot_with(access, 192 << 20, Duration::from_secs(3600));
+    let text =
+        "SELECT block_number, data, count(*) OVER (PARTITION BY block_number) AS n FROM logs";
+    let sharers = [(); 2].map(|()| slot.submit(text, &[&large]));
+    let next = slot.submit("SELECT block_number, data FROM small", &[&small]);
+
+    let key = small.files[0].key.as_str().into();
+    let mut away = Some(world.runtime.block_on(async {
+        let bytes = world.store.get(&key).await.unwrap().bytes().await.unwrap();
+        world.store.delete(&key).await.unwrap();
+        bytes
+    }));
+    let first = slot.start(&sharers.each_ref(), sharers[0].all());
+    let second = slot.start(&[&next], next.all());
+    let mut reports = 0;
+    let attempts = slot.follow(&second, |_, message| {
+        let FromSlot::Progress { progress, .. } = message else { return };
+        reports += usize::from(progress.task == first.id);
+        if let Some(bytes) = away.take_if(|_| reports == 4) {
+            world.runtime.block_on(world.store.put(&key, bytes.into())).unwrap();
+            link.set(Condition::Healthy);
+        }
+    });
+    assert_eq!((&attempts[0].ending, attempts[0].row_count()), (&Ending::Finished, 50));
 }
 
 #[test]
