@@ -63,7 +63,36 @@ against what it fetches ahead. Before and after, with the [other changes](runs-o
 
 The Polars pool took 124 CPU s. Peaks are still 490 to 505 MB, so the margin is thin. A killed slot's work is done again.
 
+## Twelve models on a hot bundle
+
+[At full size](where-the-time-goes.md#at-full-size), nearly every hot bundle got its slot killed. One slot shows the same on the stand-in, with the same twelve models, 15 ms a request and capped connections.
+The bundles are from `bench/shard.py generate --set mixed --seed 5 --hot 1`. Each row is one run on a busy machine, sampled every 20 ms. Sizes are in MiB.
+
+| Build | Bundles | MB/s a connection | Most data | Code | Peak |
+|---|---|--:|--:|--:|--:|
+| Before a0cee916 | One of 3M logs | 4 | over 361 | 106 | killed at 4 s |
+| With it | The same | no cap; 20; 8; 3 | 367; 374; 410; 415 | 48 | 418; 435; 461; 461 |
+| With it | One of 8M logs | 4 | 380 | 47 | 431 |
+| With it | That, two of 3M and five ordinary ones | 10, twice | 453; 452 | 50 | killed at 30 s; 501 |
+| No fetching beside it, test build | The same eight | 10; 4 | 420; 403 | 75 | 495; 472 |
+
+There were two causes.
+
+1. **Code.** Planning twelve queries maps 105 MiB, and the budget has 96 for code, plans, connections and the allocator together. With little output that went unnoticed, as the pool was not full.
+   Unmapping idle code, which was added for the hundred models above, gains 58 MiB and is enough for a bundle alone.
+2. **The next task.** It is charged at most 52 MiB while it waits, but may fetch 85, over connections of its own. An ordinary running task makes room by using up its input. A hot one holds 85 MiB of input to its end, beside full writers.
+   So a shared task with more input than it can hold now keeps its credit while it runs, and nothing is fetched beside it. That gains 32 MiB or more. It costs the next task's first round trips, after a task of seconds.
+
+The test build has 25 MiB more code, so a release build should peak near 470. That was not measured.
+
+**Not chosen:** to give no waiting task its extra fetch. Ordinary bundles need it to hide the store's latency.
+
+**Wrong guess:** that the size of the bundle mattered. The one of 8 million logs peaked lower than the one of 3 million.
+
 ## Still open
+
+With its pool of 236 MiB full, that shared task has 410 MiB of data. The rest was not traced. It includes decoded pages, a step's rows, plans, freed pages, and the buffers of 73 sockets.
+A store with several addresses may keep more connections open, and that was not tried. The margin is about 40 MiB.
 
 A constant list is built while planning, and copied. That is the 443 MiB above, and one a little
 longer would get its slot killed. `FROM logs, generate_series(...)` streams, in 132 MiB.
