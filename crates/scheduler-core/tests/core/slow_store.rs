@@ -29,7 +29,7 @@ fn queue(world: &mut World, slow: &Range<u64>) {
     let delay_ms = move |bundle| if slow.contains(&bundle) { ms } else { 10 };
     let delay = delay_ms.clone();
     world.functions.store_delay_ms = Box::new(move |bundle| Some(delay(bundle)));
-    world.functions.lead_in_ms = Box::new(move |bundle| (3 * delay_ms(bundle)).max(530));
+    world.functions.lead_in_ms = Box::new(move |bundle| 500 + 3 * delay_ms(bundle));
     world.pass(100);
 }
 

@@ -190,8 +190,9 @@ impl Judge<'_> {
                             .last()
                             .is_none_or(|it| it.block < blocks_of(0..bundle).end)
                 });
-            let is_removed =
-                outcome.bundles.last() < Some(&bundle) && self.is_removed(table, bundle);
+            let is_removed = outcome.bundles.last() < Some(&bundle)
+                && rows_of(&plan.outputs[bundle]).is_empty()
+                && self.is_removed(table, bundle);
             let is_left_out = is_left_out && !is_beyond_an_end && !is_emptied && !is_removed;
             ensure!(!is_left_out, BundleLeftOut, "{id} is done without bundle {bundle}");
             let swap = made(&bundle).and_then(|(_, new)| self.swap(table, bundle, new));
@@ -282,10 +283,13 @@ impl Judge<'_> {
         let after = |rows: &[Row]| rows.last().map_or(0, |it| it.block + 1);
         let lowest = whole.reads.iter().map(|it| after(&it.rows)).min().unwrap_or(0);
         let shown = seen.and_then(|all| all[bundle].as_deref()).map(|it| after(it).max(lowest));
-        let named = whole
-            .reads
-            .iter()
-            .filter_map(|it| it.files.iter().filter_map(|it| Some(it.named.as_ref()?.end)).max());
+        let named = whole.reads.iter().filter_map(|it| {
+            it.files
+                .iter()
+                .filter_map(|it| Some(it.named.as_ref()?.end))
+                .max()
+                .filter(|end| *end >= after(&it.rows))
+        });
         let ends = whole.reads.iter().flat_map(|it| [it.tip, after(&it.rows)]).chain(named);
         let first = blocks_of(bundle..bundle + 1).start;
         let ends = ends.sorted().rev().chain(shown).map(|it| it.max(first)).dedup();

@@ -14,7 +14,7 @@ use rebundle_scheduler_core::refresh::Refresh;
 use super::model::{Imports, Model};
 use super::users::{IMPORTS, TARGETS};
 use super::{Game, MAX_ROUNDS};
-use crate::drivers::{Driver, End, Outcome};
+use crate::drivers::{Driver, End, Outcome, Tables};
 use crate::script::chain::BUNDLES;
 use crate::script::{Mode, Name, Step};
 
@@ -153,6 +153,7 @@ impl Game<'_> {
         writeln!(self.played.commands, "refresh{}", if is_raced { ", raced" } else { "" }).unwrap();
         let tables = IMPORTS.map(|it| it.to_string().parse().unwrap()).into();
         let request = RefreshRequest { tables, downstream: true, ..RefreshRequest::default() };
+        let before = self.tables.clone();
         let mut refresh = self.product.begin_refresh(request).unwrap();
         let version = scene.versions.len() - 1;
         if self.product.held_has_ended() {
@@ -181,7 +182,7 @@ impl Game<'_> {
                 break;
             }
         }
-        self.check_extended(scene, &refresh);
+        self.check_extended(scene, &refresh, &before);
         if let Some((heir, oldest)) =
             heir.map(|it| &mut scene.refreshes[it]).filter(|_| refresh.is_standing_by())
         {
@@ -193,7 +194,7 @@ impl Game<'_> {
         scene.refreshes.push((refresh, version));
     }
 
-    fn check_extended(&mut self, scene: &Scene, refresh: &Refresh) {
+    fn check_extended(&mut self, scene: &Scene, refresh: &Refresh, before: &Tables) {
         let status = refresh.status();
         assert_ne!(status.state, RunState::Done, "a refresh is done beside a rerun");
         let is_due = scene.is_plain && !scene.has_forked;
@@ -211,8 +212,13 @@ impl Game<'_> {
         };
         for (name, bundle) in iproduct!(extended, (0..BUNDLES).filter(is_new).collect_vec()) {
             // What it reads whole may have changed since it got its own blocks. That waits for the rerun.
+            let is_untouched = before[&name][bundle] == self.tables[&name][bundle];
             let has_them = |then: &&Imports| {
-                IMPORTS.iter().all(|it| then[it].get(bundle) == self.imports[it].get(bundle))
+                **then == self.imports
+                    || is_untouched
+                        && IMPORTS
+                            .iter()
+                            .all(|it| then[it].get(bundle) == self.imports[it].get(bundle))
             };
             let is_right = iproduct!(&scene.models, scene.versions.iter().filter(has_them)).any(
                 |(it, then)| {
