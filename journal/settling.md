@@ -32,6 +32,9 @@ round trips to the store.
 
 They were built and timed together, so the right column is from profiles and counts.
 
+**An early read grows old.** At first its verdict stood for an hour. An independent test deleted a file while the commits were held up, and a rollback then put it in place of sound rows.
+A verdict now counts for 15 s after the last of its message. Before early reads, that gap was one request long.
+
 **Why a mark may go early.** A mark of a write that a successor lacks would halt that successor. So it goes beside the look only for 1.5 s after a renewal of the lease was *sent*, when no
 standby can have claimed it. The answer waits for both, as ever. With a clock that runs wrong, *and* a store that lets a write past a fence, the successor halts, and nothing is lost.
 

@@ -35,6 +35,8 @@ const ROUND: Duration = Duration::from_secs(5);
 const LULL: Duration = Duration::from_millis(500);
 /// A result that nobody has asked for in this long is dropped.
 const KEPT_FOR: Duration = Duration::from_hours(1);
+/// What was found ahead of a commit counts this long, which a full backlog needs. The file may be lost since.
+const FRESH_FOR: Duration = Duration::from_secs(15);
 
 pub type Look = Shared<BoxFuture<'static, Sighting>>;
 
@@ -84,6 +86,14 @@ impl FileChecks {
             }
             job.clone()
         }))
+    }
+
+    /// Call it once [`Self::ahead`] has ended. A commit that is held up for long then looks again.
+    pub async fn expire(&self, lookups: &[Lookup]) {
+        tokio::time::sleep(FRESH_FOR).await;
+        for lookup in lookups.iter().filter(|it| it.sides.is_none()) {
+            self.forget(lookup).await;
+        }
     }
 
     async fn looks(self: &Arc<Self>, lookups: &[Lookup]) -> Vec<Look> {
@@ -306,6 +316,15 @@ mod tests {
         let found = checks.clone().for_commits(lookups[..1].to_vec()).await;
         assert!(matches!(found[..], [Sighting::Found { .. }]) && began.elapsed().is_zero());
         assert_ne!(checks.for_commits(lookups.split_off(1)).await, [Sighting::NotFound]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_commit_that_is_held_up_does_not_rely_on_what_was_found_ahead() {
+        let (checks, lookups) = staged(1, 1).await;
+        assert_eq!(checks.ahead(&lookups).await.count().await, 1);
+        checks.store.delete(&"0".into()).await.unwrap();
+        checks.expire(&lookups).await;
+        assert!(!matches!(checks.for_commits(lookups).await[..], [Sighting::Found { .. }]));
     }
 
     #[tokio::test(start_paused = true)]
