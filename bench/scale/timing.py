@@ -34,7 +34,7 @@ def timed(action: Callable[[], object], pause: float, ended: Event) -> list[floa
     while not ended.wait(pause):
         began = time.monotonic()
         while not ended.is_set():
-            with contextlib.suppress(CalledProcessError):
+            with contextlib.suppress(CalledProcessError, SystemExit):
                 action()
                 break
         seconds.append(round(time.monotonic() - began, 2))
@@ -63,7 +63,10 @@ def progress(cluster: Cluster, prefix: str, ended: Event) -> list[tuple[float, i
     samples: list[tuple[float, int, list[str]]] = []
     began = time.monotonic()
     while not ended.wait(PROGRESS_PAUSE_S):
-        runs = [run for run in cluster.command("runs") if run["run"].startswith(prefix)]
+        try:
+            runs = [run for run in cluster.command("runs") if run["run"].startswith(prefix)]
+        except SystemExit:  # No scheduler is active.
+            continue
         committed = sum(run["counts"]["committed"] for run in runs)
         waits = [run["waiting_for"] or "nothing" for run in runs if not run["ended_at"]]
         samples.append((round(time.monotonic() - began, 1), committed, waits))
