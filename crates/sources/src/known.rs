@@ -23,7 +23,7 @@ const LOOKUPS_AT_ONCE: usize = 256;
 /// Each at the place of its code.
 const CONTENTS: [Content; 7] = {
     use Content::{Ambiguous, Bytes, HexText, Nulls, ShortHex, Unknown, Word};
-    [Unknown, ShortHex, HexText, Bytes, Ambiguous, Word, Nulls]
+    [Nulls, Unknown, ShortHex, HexText, Bytes, Ambiguous, Word]
 };
 
 pub(crate) fn code(content: Content) -> u8 {
