@@ -129,3 +129,16 @@ does not miss one that the page has dropped. And one test expects a broken promi
   which has handed over is cancelled with its heir.
 - The first `pages` had few undos that were not refused, since other writers were always at work. One user now has a table nearly to herself.
 - With every kind of fault and turn, two minutes held one or two switches. So `stages` is a load of its own, with only short faults.
+
+## After the commit path changed
+
+Someone who had not written the changes ran it again, without the forged records.
+
+| Build | Loads and seeds | Result |
+|---|---|---|
+| 56294c3c | `reruns` 9101, `pages` 9102 on MinIO, `stages` 9103 | All held |
+| c27b6fef | `pipelines` 9104, `reruns` 9105 on MinIO, `pages` 9106, `projects` 9108 | All held |
+| c27b6fef | `wide` 9107 | A paused catalog died of SIGHUP, about when the shell that had started the check ended. Nothing else broke, and a repeat in the foreground held |
+
+The late placing and both losses by `publish` no longer repeat. Trials by hand found [an early read that grew old](settling.md), and [totals that lost ranges of blocks](bugs/total-loses-ranges-of-blocks.md).
+The check has not run since those were mended.

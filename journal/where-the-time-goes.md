@@ -151,11 +151,26 @@ The last 15 s were one worker that lost 53% of its CPU time, and the tables' met
 
 The first small run took 87 s, and the others 2 to 12 s. That was not traced.
 
+## When machines fail
+
+One run each of c27b6fef, on 10 workers of 6 cores and 10 slots. MinIO had 16 machines of 4 cores, in sets of four with one of parity. The twelve mixed models reran 4,000 bundles of 20 MB, with warm caches.
+
+| Second | Fault | What followed |
+|--:|---|---|
+| 20 to 23 | The active scheduler, the active catalog and a worker were cut off. The first two lost power, and the worker was destroyed. None came back | Slots were busy again within about 15 s |
+| 55 | A store machine was destroyed. Its address stayed in the store's name | Hardly anything moved for 30 s. This was not traced |
+
+**All 48,000 bundles were right. The runs ended after 145 s, against 91 s without faults.** That is 1.6 times as long, with a store machine lost as well as the leaders and a tenth of the workers.
+The aim of 1.25 is for those alone, and was not measured apart here. The commands' own times were lost, since the benchmark's curl hung on the dead address. Of the calm run, 35,460 bundles were checked.
+
+On this cluster, two of four imports at once failed after 30 s, waiting for a later page of MinIO's listing. They passed at the second try. curl could not repeat that, whether or not it changed machines between pages.
+
 ## What stands in the way
 
 | | Measured |
 |---|---|
-| A shared task of a hot bundle outgrows its slot | 65 slots killed, and those bundles read four times or more |
+| A shared task of a hot bundle nearly fills its slot | 65 slots were killed, and those bundles read four times or more. [Two causes are mended](slot-memory.md), on one machine only, and the margin is 40 MiB |
+| The loss of a store machine stalls every run | For 30 s |
 | Imports are slow at this size | Logs and transactions took 255 s. The traces had not ended after 830 s, since a column of only nulls had one worker read every file again. That is mended, but not timed |
 | An inspection has no backup | On one slow worker, an inspection had used 4 CPU seconds after 409 s |
 | The first submit of a join by hash alone indexes both tables | Not ended after 440 s, for 13 billion rows |
