@@ -79,6 +79,20 @@ A second batch, from 131,000,000, had those fixes, and was stopped after about 2
 
 So 30,000 histories have not yet held on one build. Each batch has found a new kind of loss in about 6,000 seeds.
 
+## Open
+
+On 4d5eada0, the 30,000 seeds from 140,000,000 have 14 violations. The eight that are no refusals were replayed, but none is diagnosed, and none has a test.
+
+| Seeds, less 140,000,000 | History |
+|---|---|
+| 26983 | **A loss.** A copy of an export with a hole outlives that export's `--replace`. A union of both then becomes their join |
+| 11800 | **A loss.** A copy of an export with placeholders outlives its `--replace`. That import is declared to replace another, whose table then moves to the copy |
+| 7495 | **A loss.** A cancelled run with `--allow-shrink` on an export with a hole is resumed, after the import was declared to replace a dropped one |
+| 20567 | **A loss.** After `--complete`, reorgs bring placeholders and lose a file, and a join becomes a left join |
+| 23623 | **A loss.** A move to an export with a lost shard cuts a left join short, after both declarations |
+| 1182, 7538, 28776 | A run is done without its last bundle, after a reorg. The judge now excuses that only if the bundle would have no rows, so these may have been excused before |
+| 3563, 3634, 23301, 25930; 5341, 22075 | Plain runs and imports are refused |
+
 ## Two excuses, checked
 
 | Excuse | Finding | Now |
