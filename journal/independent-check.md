@@ -141,4 +141,9 @@ Someone who had not written the changes ran it again, without the forged records
 | c27b6fef | `wide` 9107 | A paused catalog died of SIGHUP, about when the shell that had started the check ended. Nothing else broke, and a repeat in the foreground held |
 
 The late placing and both losses by `publish` no longer repeat. Trials by hand found [an early read that grew old](settling.md), and [totals that lost ranges of blocks](bugs/total-loses-ranges-of-blocks.md).
-The check has not run since those were mended.
+
+With those mended, all six loads ran on a test build of 4d5eada0 and the stand-in. `reruns` 9211, `pages` 9266, `wide` 9290, `projects` 9274 and `stages` 9218 held.
+**`pipelines` 9244 did not.** It had no wrong row, but three refusals that the checker calls needless, and they are not diagnosed:
+
+- A refresh, and later a run, of a total was refused since its source had fewer of an import's rows in blocks 36210:36320 than the total was made from.
+- A publish was refused since the new table was on an earlier fork.
