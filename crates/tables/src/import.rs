@@ -301,11 +301,11 @@ async fn attempt(
         originals.retain(|it| passed.iter().any(|(name, _)| *name == it.name));
         passed.retain(|(_, mark)| !taken.contains(mark));
         (found, (left_out, passed_over)) = (others, passed.into_iter().unzip());
-        let mut again = Cut::again(access, version, originals).await?;
+        let mut again = Cut::again(access, version, originals.clone()).await?;
         if let Some(refused) = refused {
             let source =
                 Source { name: table, access, version, stamps: &cluster.stamps(table).await? };
-            again.drop_leading_blocks(source, &mut found, (refused, flags)).await?;
+            again.drop_leading_blocks(source, (&mut found, originals), (refused, flags)).await?;
         }
         if refused.is_some() || !again.found.is_empty() {
             found.append(&mut again.found);

@@ -231,3 +231,38 @@ fn the_judge_knows_of_files_passed_over_bundles_removed_and_moves_after_an_edit(
     ];
     seeds.into_iter().for_each(assert_holds);
 }
+
+#[test]
+fn an_edit_does_not_lose_the_rows_that_one_of_its_sources_had_only_by_another() {
+    assert_holds(140_026_983);
+}
+
+#[test]
+fn a_table_from_before_a_replacement_or_a_reorg_is_outdated_whatever_its_counts() {
+    [140_011_800, 140_020_567, 140_003_563].into_iter().for_each(assert_holds);
+}
+
+#[test]
+fn a_resumed_run_is_not_freed_by_a_declaration_of_other_files() {
+    assert_holds(140_007_495);
+}
+
+#[test]
+fn a_reorg_of_one_source_does_not_let_a_rerun_end_with_another() {
+    [140_001_182, 140_007_538, 140_028_776].into_iter().for_each(assert_holds);
+}
+
+#[test]
+fn the_judge_takes_the_last_end_that_gives_a_tables_rows() {
+    assert_holds(140_023_623);
+}
+
+#[test]
+fn names_vouch_after_an_overlap_without_rows() {
+    [140_003_634, 140_023_301, 140_025_930].into_iter().for_each(assert_holds);
+}
+
+#[test]
+fn an_overlap_is_compared_with_the_files_of_its_export_that_are_passed_over() {
+    [140_005_341, 140_022_075].into_iter().for_each(assert_holds);
+}

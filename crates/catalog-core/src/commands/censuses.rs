@@ -3,7 +3,7 @@
 //! They are planned from a snapshot, beside the catalog's loop, and stored in small batches. Only the
 //! change that gives a version its [`Stamps`] makes them count.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 
 use itertools::Itertools;
@@ -29,6 +29,8 @@ pub struct NewCensus {
     pub id: CensusId,
     pub bundle: BundleId,
     pub census: Census,
+    /// The first census of its [line](crate::lineage::counted), unless that is itself.
+    pub line: Option<CensusId>,
 }
 
 impl NewCensus {
@@ -74,7 +76,10 @@ pub fn plan(
         let key = |it| Some(keys::census(previous?.id, stamps.at(it)?.census, it));
         let bundles = bundles.collect_vec();
         let mut found = records.find_many(bundles.iter().filter_map(|it| key(*it)))?.into_iter();
+        let key = |it| Some(keys::census_line(previous?.id, stamps.at(it)?.census, it));
+        let mut lines = records.find_many(bundles.iter().filter_map(|it| key(*it)))?.into_iter();
         for bundle in bundles {
+            let line = stamps.at(bundle).map(|it| lines.next().flatten().unwrap_or(it.census));
             let (added, is_afresh) = (rows.0.remove(&bundle), afresh.contains(bundle));
             let old = stamps.at(bundle).and_then(|_| found.next());
             if old == Some(None) && !is_afresh {
@@ -107,7 +112,7 @@ pub fn plan(
             let census =
                 Census { retractions, narrow, sums, ..census(bundle, rows, &vouching, known) };
             if old.as_ref() != Some(&census) || rehashed.contains(bundle) {
-                changed.push(NewCensus { id, bundle, census });
+                changed.push(NewCensus { id, bundle, census, line: line.filter(|_| !replaces) });
             }
         }
     }
@@ -199,5 +204,17 @@ pub fn batches(import: TableId, censuses: Vec<NewCensus>) -> Vec<Command> {
 }
 
 pub(crate) fn record(txn: &mut Txn, import: TableId, censuses: &[NewCensus]) {
-    censuses.iter().for_each(|it| txn.put(keys::census(import, it.id, it.bundle), &it.census));
+    for NewCensus { id, bundle, census, line } in censuses {
+        txn.put(keys::census(import, *id, *bundle), census);
+        line.iter().for_each(|it| txn.put(keys::census_line(import, *id, *bundle), it));
+    }
+}
+
+/// For a restore, which gives an `import` these `earlier` stamps again.
+pub(super) fn undo(txn: &mut Txn, import: &Table, earlier: &Stamps) -> Result<()> {
+    let ids = |stamps: &Stamps| BTreeSet::from_iter(stamps.iter().map(|it| it.1.census));
+    let mut undone = txn.find(&keys::undone_censuses(import.id))?.unwrap_or_default();
+    undone.extend(&ids(&Stamps::load(txn, import.id, import.version)?) - &ids(earlier));
+    txn.put(keys::undone_censuses(import.id), &undone);
+    Ok(())
 }

@@ -7,12 +7,13 @@ mod replaces;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::declarations::{Declarations, Declare};
 use rebundle_model::schema::SourceColumn;
-use rebundle_model::{Problem, TableName};
+use rebundle_model::{Problem, RunSeq, TableName};
 
 use crate::Result;
 use crate::commands::{decimals, restore};
 use crate::guards::revisions;
 use crate::state::records::{EditKind, Table, TableKind};
+use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::{keys, load};
 
@@ -58,6 +59,9 @@ pub(crate) fn declare(
             (prune::apply(txn, &table, pruning)?.version != table.version).then_some(table.version);
     }
     decimals::declare(txn, name, &request.decimal)?;
+    if (after.complete, &after.replaces) != (before.complete, &before.replaces) {
+        txn.put(keys::declared_seq(table.id), &txn.find(&keys::last_seq())?.unwrap_or(RunSeq(0)));
+    }
     if after != before {
         txn.put(keys::declarations(table.id), &after);
         restore::append(txn, name, table.id, EditKind::Declared { before, pruned })?;

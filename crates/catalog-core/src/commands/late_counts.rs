@@ -143,7 +143,8 @@ impl Pass {
         let new = bundles.iter().map(|bundle| {
             let rows = found.rows.0.remove(&bundle).unwrap_or_default();
             let census = censuses::census(bundle, rows, &found.vouching, &known);
-            NewCensus { id: stamps.at(bundle).expect("it has a stamp").census, bundle, census }
+            let id = stamps.at(bundle).expect("it has a stamp").census;
+            NewCensus { id, bundle, census, line: None }
         });
         let new: Vec<_> = new.collect();
         let unsure = claimed.difference(&known).intersection(&(&bundles).into());

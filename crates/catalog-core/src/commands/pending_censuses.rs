@@ -40,6 +40,7 @@ pub(crate) fn abandon(txn: &mut Txn, id: CensusId) -> Result<Answer> {
     let mut more = false;
     if let Some(pending @ PendingCensus { import, .. }) = txn.find(&keys::pending_census(id))? {
         more |= txn.delete_first(keys::censuses(import, id), BUNDLES_PER_CHANGE)?.is_some();
+        more |= txn.delete_first(keys::census_lines(import, id), BUNDLES_PER_CHANGE)?.is_some();
         more |= txn.delete_first(keys::all_block_hashes(import, id), BUNDLES_PER_CHANGE)?.is_some();
         txn.delete(keys::chain_index(import, id));
         match more {

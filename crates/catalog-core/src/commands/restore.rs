@@ -10,7 +10,7 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{Problem, TableId, TableName};
 
-use crate::commands::{declare, reservations, stages, tables};
+use crate::commands::{censuses, declare, reservations, stages, tables};
 use crate::guards::{checks, revisions};
 use crate::lineage::{coverage, inputs};
 use crate::state::censuses::Stamps;
@@ -221,6 +221,7 @@ fn give_back(
         last_sums: None,
     };
     let stamps = &Stamps::load(txn, table.id, before)?;
+    censuses::undo(txn, table, stamps)?;
     let table = tables::import(txn, name.clone(), import, stamps, table.id, data_bucket, seen)?;
     inputs::mark_as(txn, &table, before)?;
     Ok(table)

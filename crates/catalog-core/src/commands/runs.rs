@@ -381,7 +381,8 @@ pub(crate) fn record(
     txn.put(keys::run(id), &run);
     txn.put(keys::open_run(id), id);
     // No older run can add rows beneath a remake, so its release is all that it needs.
-    let guard = (request.guarded && run.remakes.is_none()).then(Guard::default);
+    let guard = Guard { counted: Some(TableVersion(0)), ..Guard::default() };
+    let guard = (request.guarded && run.remakes.is_none()).then_some(guard);
     txn.put(keys::progress(id), &Progress { guard, ..Progress::default() });
     collect::schedule(txn, Area::Run(opened.table, id.clone()));
     txn.note(Note::Opened(id.clone(), opened.seq));

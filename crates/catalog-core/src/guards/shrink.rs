@@ -1,7 +1,8 @@
 //! Keeps a run from losing nine tenths of the rows that it replaces.
 //!
 //! The run is judged as a whole, on the table's real counts, before it commits anything. An older
-//! run can still add rows after that. The scheduler then asks again, and every swap is judged too.
+//! run can still add rows after that. The scheduler then asks again, and every swap is judged too:
+//! with those before it, or with all that are still to come if it would shrink such rows.
 //!
 //! A large run can also pass by a [`SpotCheck`], long before it has made a tenth.
 
@@ -58,7 +59,7 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
     let (replaced, spared): (Vec<_>, Vec<_>) =
         held.iter().partition(|it| it.by.seq < run.opened.seq && it.version <= read);
     let spared = BundleSet::covering(spared.iter().map(|it| it.blocks));
-    let Guard { promised, swapped, retracted: was_exempt } = progress.guard.unwrap_or_default();
+    let Guard { promised, swapped, retracted: was_exempt, .. } = progress.guard.unwrap_or_default();
     let landing: u64 = made.iter().filter(|it| !spared.contains(it.0)).map(|it| it.1).sum();
     let mut count = RowCount {
         before: swapped.before + replaced.iter().map(|it| it.rows).sum::<u64>(),
@@ -92,6 +93,7 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
         let guard = progress.guard.get_or_insert_default();
         guard.promised = guard.promised.max(count.after);
         guard.retracted = guard.retracted.max(exempt);
+        guard.counted = Some(table.version);
         txn.put(keys::progress(id), &progress);
     }
     Ok(count)
@@ -105,9 +107,16 @@ impl Guard {
         self
     }
 
-    /// Why the swaps that led to this may not be made.
-    pub(crate) fn objection(self) -> Option<String> {
-        let before = self.swapped.before.saturating_sub(self.retracted);
+    /// Whether `content` would take nine tenths of the rows that an older run has put there since they were counted.
+    pub(crate) fn is_outgrown(self, held: &Held, content: Option<&Content>) -> bool {
+        let of_a_run = held.content.as_ref().filter(|it| it.remade.is_none());
+        let [before, after] = [of_a_run, content].map(|it| it.map_or(0, Content::rows));
+        self.counted.is_some_and(|it| it < held.version) && RowCount { before, after }.shrinks()
+    }
+
+    /// Why the swaps that led to this may not be made, if the run has `more` rows to replace.
+    pub(crate) fn objection(self, more: u64) -> Option<String> {
+        let before = (self.swapped.before + more).saturating_sub(self.retracted);
         let count = RowCount { before, after: self.promised.max(self.swapped.after) };
         count.shrinks().then(|| {
             "an older run has filled these blocks meanwhile, and this run would lose nine tenths \

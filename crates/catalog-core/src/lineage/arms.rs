@@ -25,6 +25,8 @@ pub(crate) struct Shortening {
     /// The end of those that another arm keeps, beyond the end of the shortest source.
     pub kept_until: Option<u64>,
     pub voids: Voids,
+    /// Some source lacks them, and not because it has retracted them.
+    pub unexcused: BlockSet,
 }
 
 /// Beyond the end of one of these `sources`.
@@ -72,7 +74,7 @@ pub(crate) fn among(
     let limit = gone.union(&unexcused).hull().map_or(u64::MAX, |it| it.start);
     let kept_until = voids.all().difference(&blocks_from(limit)).hull().map(|it| it.end);
     let voids = voids.within(&blocks_before(kept_until.unwrap_or(0)));
-    Ok(Shortening { gone, kept_until, voids })
+    Ok(Shortening { gone, kept_until, voids, unexcused })
 }
 
 /// Those of `blocks` in which all of a table's rows were made from retracted blocks.

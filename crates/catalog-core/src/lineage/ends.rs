@@ -57,10 +57,12 @@ pub fn of_submit(records: &dyn Records, question: &EndsQuestion) -> Result<EndsA
         ends.pruned_until = pruned::start(records, &sources, None)?;
     }
     if let Some(table) = table.as_ref().filter(|_| ends.spans.is_empty()) {
-        let Shortening { gone, kept_until, .. } = arms::beyond(records, table.id, &read)?;
+        let Shortening { gone, kept_until, unexcused, .. } =
+            arms::beyond(records, table.id, &read)?;
         ends.kept_until = kept_until;
         if planned.is_none() && sources.len() > 1 {
-            ends.until = stop(&sources, kept_until, &coverage::of(records, table)?, &gone);
+            ends.until =
+                stop(&sources, kept_until, &coverage::of(records, table)?, [&gone, &unexcused]);
         }
         retracted = Some(gone);
     } else if let Some(into) = into.as_ref().filter(|_| table.is_none() && ends.spans.is_empty()) {
@@ -79,11 +81,12 @@ fn stop(
     sources: &[Source],
     kept_until: Option<u64>,
     target: &Coverage,
-    gone: &BlockSet,
+    [gone, unexcused]: [&BlockSet; 2],
 ) -> Option<u64> {
     let ends = sources.iter().map(|it| it.blocks.end().max(kept_until.unwrap_or(0)));
     let (lowest, highest) = ends.minmax().into_option()?;
-    let left = target.without(gone);
+    // A reorg of one source is no reason for the table to end with another, which was short anyway.
+    let left = target.without(&gone.difference(&unexcused.intersection(&blocks_before(highest))));
     let goes_on =
         left.known.end() > lowest || left.blocks.end() > blocks_before(lowest).widened().end();
     (0 < lowest && lowest < highest && !target.blocks.is_empty() && !goes_on).then_some(lowest)

@@ -8,6 +8,7 @@ pub mod bases;
 pub(crate) mod cache;
 pub mod chains;
 pub mod copies;
+pub(crate) mod counted;
 pub mod coverage;
 pub(crate) mod doubts;
 pub mod drift;

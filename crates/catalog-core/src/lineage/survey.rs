@@ -9,6 +9,7 @@ use rebundle_model::census::Census;
 use rebundle_model::{BlockSet, BundleSet, TableId};
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::lineage::counted::Counted;
 use crate::lineage::coverage;
 use crate::lineage::making::{Making, Source};
 use crate::lineage::pinned::Pinned;
@@ -117,7 +118,7 @@ impl Derived<'_> {
                 true => {
                     gains(records, import, [stamps.within(&changed), present.clone()], missing)?
                 }
-                // Only a later version of one import is known to have the old one's rows. Counts show nothing of another's.
+                // Counts show nothing of another import's rows.
                 false => [changed, BundleSet::default()],
             };
             // Where it is fresh and has the rows of an import that it has nowhere beside this one, it has moved to that.
@@ -154,7 +155,7 @@ impl Derived<'_> {
     }
 }
 
-/// The bundles in which the second state of an import has more rows than the first: among the blocks that
+/// The bundles in which the second state of an import may have rows that the first lacks: among the blocks that
 /// the first was sure of or spanned, and only beyond them.
 fn gains(
     records: &dyn Records,
@@ -167,15 +168,15 @@ fn gains(
     long_read(records, 2 * bundles.len(), subject, move |records| {
         let (mut amid, mut beyond) = (Vec::new(), Vec::new());
         for page in pages(&bundles, BUNDLES_PER_READ) {
-            let [was, is] = sides.each_ref().map(|it| censuses(records, (import, it), &page));
+            let [was, is] = sides.each_ref().map(|it| Counted::load(records, (import, it), &page));
             for (bundle, was, is) in izip!(page.iter(), was?, is?) {
                 let Some((was, is)) = was.zip(is) else {
                     // Files that were never counted may have had any rows.
                     amid.push(bundle);
                     continue;
                 };
-                let gained = was.fewer_than(bundle, &is).difference(&missing);
-                let sure = BlockSet::from(bundle.blocks()).difference(&was.unsure);
+                let gained = was.lacks(bundle, &is).difference(&missing);
+                let sure = BlockSet::from(bundle.blocks()).difference(&was.census.unsure);
                 match gained.hull() {
                     Some(it) if it.start < sure.end() => amid.push(bundle),
                     Some(_) => beyond.push(bundle),

@@ -255,6 +255,11 @@ pub fn declarations(import: TableId) -> Key<Declarations> {
     key(format!("declared/{import}"))
 }
 
+/// The last number that had been given out when an import was last declared complete, or to replace another.
+pub fn declared_seq(import: TableId) -> Key<RunSeq> {
+    key(format!("in/{import}/declared-seq"))
+}
+
 pub fn imported_bundles(table: TableId, version: TableVersion) -> Key<BundleSet> {
     key(format!("in/{table}/covered/{:020}", version.0))
 }
@@ -270,6 +275,20 @@ pub fn stamps(table: TableId, version: TableVersion) -> Key<StampsRecord> {
 /// Outside [`contents`], so that it is not purged.
 pub fn census(import: TableId, id: CensusId, bundle: BundleId) -> Key<Census> {
     key(format!("census/{import}/{:x}/{:020}", id.0, bundle.0))
+}
+
+/// The first census of its [line](crate::lineage::counted), unless that is itself.
+pub fn census_line(import: TableId, id: CensusId, bundle: BundleId) -> Key<CensusId> {
+    key(format!("line/{import}/{:x}/{:020}", id.0, bundle.0))
+}
+
+pub fn census_lines(import: TableId, id: CensusId) -> Keys<CensusId> {
+    under(&format!("line/{import}/{:x}", id.0))
+}
+
+/// Those of the versions that restores have undone.
+pub fn undone_censuses(import: TableId) -> Key<Vec<CensusId>> {
+    key(format!("undone-censuses/{import}"))
 }
 
 pub fn block_hashes(import: TableId, id: CensusId, bundle: BundleId) -> Key<BundleChains> {

@@ -20,7 +20,7 @@ use rebundle_model::refresh::Choice;
 use rebundle_model::row_sums::BlockSums;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis, stored_records};
 
-use crate::state::censuses::{PendingCensus, StampsRecord, Uncounted};
+use crate::state::censuses::{CensusId, PendingCensus, StampsRecord, Uncounted};
 use crate::state::chains::ChainIndex;
 use crate::state::doubts::Doubts;
 use crate::state::imports::{ColumnNames, Replacers};
@@ -52,6 +52,7 @@ stored_records![
     BundleSet,
     BundleChains,
     Census,
+    CensusId,
     ChainIndex,
     Choice,
     ColumnNames,
@@ -102,6 +103,7 @@ stored_records![
     UnorderedRun,
     Upload,
     Use,
+    Vec<CensusId>,
     Vec<Reservation>,
     Writer,
     u64,

@@ -49,8 +49,26 @@ fn a_released_run_cannot_lose_the_rows_that_an_older_one_commits_later() {
     let answer = commit(&mut catalog, "typo.1000.0", 1);
     assert!(matches!(answer, JobAnswer::Recorded(Outcome::Conflicted { .. })), "{answer:?}");
     // Enough rows may still take their place.
-    assert_eq!(commit(&mut catalog, "typo.2000.0", 10), committed(10));
-    assert_eq!(catalog.rows("t"), [(0, 1), (1, 100), (2, 10)]);
+    assert_eq!(commit(&mut catalog, "typo.2000.0", 11), committed(11));
+    assert_eq!(catalog.rows("t"), [(0, 1), (1, 100), (2, 11)]);
+}
+
+#[test]
+fn a_swap_that_shrinks_rows_which_came_after_the_release_is_judged_with_the_rest_of_its_run() {
+    for (rest, expected) in [(10, [100, 100, 100]), (50, [0, 50, 50])] {
+        let mut catalog = Harness::new();
+        catalog.open("big", "t", 0..3);
+        catalog.open("fix", "t", 0..3);
+        let made = [(0, 0), (1, rest), (2, rest)];
+        assert_eq!(release(&mut catalog, "fix", &made), (0, 2 * rest));
+        catalog.commit_each("big", &[0, 1, 2], Some(100));
+        for (bundle, rows) in made {
+            let _it_shows_in_the_rows =
+                commit(&mut catalog, &format!("fix.{}.0", bundle * 1000), rows);
+        }
+        let rows = |bundle| catalog.rows("t").iter().find(|it| it.0 == bundle).map_or(0, |it| it.1);
+        assert_eq!([0, 1, 2].map(rows), expected);
+    }
 }
 
 #[test]

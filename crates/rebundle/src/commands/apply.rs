@@ -56,7 +56,7 @@ pub struct ApplyArgs {
     /// Whose rules the SQL follows, in the files that name no dialect: default or trino
     #[arg(long, value_name = "NAME", value_parser = dialect)]
     dialect: Option<Dialect>,
-    /// Let a table lose nine tenths of its rows, or more
+    /// Let a table lose nine tenths of its rows, rows while a source lags, or blocks of a total
     #[arg(long)]
     allow_shrink: bool,
     /// Check the project, and show what has changed and what might be computed. Nothing is written

@@ -34,7 +34,7 @@ pub struct RefreshArgs {
     /// Where a table's function for new blocks is unknown, run this run's there, and keep to it
     #[arg(long, value_name = "RUN")]
     using: Option<RunId>,
-    /// Let a table lose nine tenths of its rows, or more
+    /// Let a table lose nine tenths of its rows, rows while a source lags, or blocks of a total
     #[arg(long)]
     allow_shrink: bool,
     /// Show how many bundles of each table might be computed. Nothing is written

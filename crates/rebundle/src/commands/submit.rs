@@ -50,7 +50,7 @@ pub struct RunArgs {
     /// Use the ABI files that this run had, but for those that `--abi` gives anew
     #[arg(long, value_name = "RUN")]
     abis_of: Option<RunId>,
-    /// Let the run lose nine tenths of the rows in its blocks, or more
+    /// Let the run lose nine tenths of the rows in its blocks, rows while a source lags, or blocks of a total
     #[arg(long)]
     allow_shrink: bool,
     /// Let the run replace rows that were made from another chain
@@ -192,7 +192,7 @@ pub struct RedoArgs {
     /// Leave out bundles that a source has no file for, and keep their old rows
     #[arg(long)]
     skip_gaps: bool,
-    /// Let the run lose nine tenths of the rows in its blocks, or more
+    /// Let the run lose nine tenths of the rows in its blocks, rows while a source lags, or blocks of a total
     #[arg(long)]
     allow_shrink: bool,
     /// Let the run replace rows that were made from another chain

@@ -29,7 +29,7 @@ pub struct PublishArgs {
     /// Catch this stage up, and switch all of its tables in one commit
     #[arg(long, value_name = "NAME", conflicts_with_all = ["new", "name", "allow_other_chain"])]
     stage: Option<StageName>,
-    /// Go ahead though it lacks bundles of the table that it replaces, or nine tenths of its rows
+    /// Go ahead though it lacks blocks or rows of the table that it replaces, or totals fewer blocks
     #[arg(long)]
     allow_shrink: bool,
     /// Go ahead though the table that it replaces was made from another chain

@@ -49,7 +49,8 @@ impl<'a> Witness<'a> {
 
 /// What the new ones among all of a version's files vouch for.
 pub fn of<'a>(files: impl IntoIterator<Item = Witness<'a>>) -> Vouching {
-    let files = files.into_iter().map(|it| (it, it.claim())).collect_vec();
+    let mut files = files.into_iter().map(|it| (it, it.claim())).collect_vec();
+    take_empty_overlaps_once(&mut files);
     let is_shared = shares_a_claim(files.iter());
     let (mut named, mut open, mut added) = (Vec::new(), Vec::new(), Vec::new());
     for (file, claim) in files {
@@ -66,6 +67,20 @@ pub fn of<'a>(files: impl IntoIterator<Item = Witness<'a>>) -> Vouching {
     }
     Vouching { named: claimed, ..Vouching::default() }
         .within(&BlockSet::from(added).difference(&open.into()))
+}
+
+/// An empty file may repeat the kept ones' last blocks, where they have no rows either. It claims only later ones.
+fn take_empty_overlaps_once(files: &mut Vec<(Witness, Option<Claim>)>) {
+    let kept = || files.iter().filter(|it| !it.0.is_new);
+    let quiet_from = kept().filter_map(|it| Some(it.0.rows?.end)).max().unwrap_or(0);
+    let end = kept().filter_map(|it| Some(it.1?.1.end)).max().unwrap_or(0);
+    files.retain_mut(|(file, claim)| match claim {
+        Some((_, blocks)) if file.is_new && file.rows.is_none() && quiet_from <= blocks.start => {
+            blocks.start = blocks.start.max(end);
+            blocks.start < blocks.end
+        }
+        Some(_) | None => true,
+    });
 }
 
 /// The blocks that the kept files' names vouched for, if the new ones show those files to be parts.
@@ -157,6 +172,18 @@ mod tests {
         let files =
             [("a/1000_to_1999.pq", 0, 0), ("b/0_to_999.pq", 0, 1), ("b/2000_to_2999.pq", 0, 0)];
         assert_eq!(vouched(&files), "0:1000, 2000:3000");
+    }
+
+    #[test]
+    fn an_empty_file_may_repeat_the_last_blocks_only_where_they_have_no_rows() {
+        for (last_row, expected) in [(989, "1000:1100"), (990, "none")] {
+            let rows = Some(BlockRange { start: 0, end: last_row + 1 });
+            let empty = ["990_to_994.pq", "995_to_1099.pq"];
+            let empty = empty.map(|name| Witness { name, rows: None, is_new: true });
+            let kept = Witness { name: "0_to_999.pq", rows, is_new: false };
+            let found = of([kept].into_iter().chain(empty));
+            assert_eq!(list_ranges(found.blocks().ranges()), expected);
+        }
     }
 
     #[test]

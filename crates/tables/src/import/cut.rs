@@ -133,11 +133,11 @@ impl Cut {
     }
 
     /// For an append that was `refused` for its copies. Drops the blocks before the source's end from the
-    /// files that are `found`, if it has exactly those rows.
+    /// files that are `found`, if it has exactly those rows. Their export has some `others`, which were passed over.
     pub async fn drop_leading_blocks(
         &mut self,
         source @ Source { version, .. }: Source<'_>,
-        found: &mut Vec<Found>,
+        (found, others): (&mut Vec<Found>, Vec<Found>),
         (refused, flags): (&Problem, ImportFlags),
     ) -> anyhow::Result<()> {
         let listed = version.listing.files.iter().collect_vec();
@@ -166,7 +166,9 @@ impl Cut {
             let marks = near.flat_map(|it| it.marks()).collect();
             let (_, again) = without(found.clone(), marks, &version.block_column).await?;
             let again = found.iter().filter(|it| again.iter().any(|(name, _)| *name == it.name));
-            let mut all = concurrently(again.cloned().collect_vec(), || (), inspect).await?;
+            let mut all =
+                concurrently(again.cloned().chain(others).collect(), || (), inspect).await?;
+            all.retain(|it| spans(it).ranges().iter().any(|it| blocks.overlaps(*it)));
             if !all.is_empty() {
                 all.extend(files.iter().cloned());
                 let second = source.refuse_other_rows((&all, go_on), &blocks, refused).await;

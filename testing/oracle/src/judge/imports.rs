@@ -19,8 +19,9 @@ impl Judge<'_> {
         let known = self.names.get(name).copied();
         let previous = known.and_then(|table| self.tables[table].version.clone());
         let Folder { files, lost, .. } = import.folder(chain);
-        let repeats_a_retracted_file =
-            previous.iter().any(|it| files.iter().any(|file| it.has_retracted(file)));
+        let repeats_an_unreplaced_file = previous.iter().any(|it| {
+            files.iter().any(|file| it.has_retracted(file) && !it.passes_over(import, file))
+        });
         let has_rows = files.iter().any(|file| !file.rows.is_empty());
         let (declared, retractions) = known
             .map(|it| (self.tables[it].declared.clone(), self.tables[it].retractions.len()))
@@ -28,7 +29,7 @@ impl Judge<'_> {
         let do_loads_count = !declared.stamps.contains(chain.columns(name.dataset()).stamp);
         let (brought, from) = (stamped_rows(&files, do_loads_count), import.retracts_from());
         let place = (known.unwrap_or(self.tables.len()), retractions + usize::from(from.is_some()));
-        let version = Version::new(chain, place, (import, files), previous.as_deref());
+        let version = Version::new(chain, place, (import, files), previous.clone());
         let held = previous.as_ref().map(|it| it.stamped_rows(do_loads_count)).unwrap_or_default();
 
         let doubled = version.rows.windows(2).find(|pair| pair[0].key() == pair[1].key());
@@ -51,7 +52,7 @@ impl Judge<'_> {
                     let (start, end) = (export.blocks.start, previous.tip);
                     (end <= start || repeats_exactly(start..end))
                         && end <= export.blocks.end
-                        && !repeats_a_retracted_file
+                        && !repeats_an_unreplaced_file
                 }
                 Mode::FromBlock(from) => {
                     let has_later_rows = previous.rows.last().is_some_and(|it| it.block >= *from);

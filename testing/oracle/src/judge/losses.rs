@@ -7,9 +7,6 @@
 //! - The user's word is true: a declaration, a range in a name, a manifest, or an option of `import`.
 //! - An export is whole when a bundle first reads it.
 
-use std::collections::BTreeSet;
-use std::rc::Rc;
-
 use itertools::Itertools;
 
 use super::replacing::Swap;
@@ -50,9 +47,7 @@ impl Swap<'_> {
         if self.lost_row(&whole).is_none() {
             return Loss::None;
         }
-        if let Some(Row { block, value, .. }) = self.lost_row(&|it| self.due_rows(it))
-            && !self.is_an_edit_on_the_same_rows_of_one_import()
-        {
+        if let Some(Row { block, value, .. }) = self.lost_row(&|it| self.due_rows(it)) {
             return Loss::Evident(format!("a short export has cost row {value} in block {block}"));
         }
         let if_first_exports_are_whole = |it: &Version| match self.had_read(it) {
@@ -63,16 +58,6 @@ impl Swap<'_> {
             Some(_) => Scene::LossByAnExportThatWasReadBefore,
             None => Scene::LossByTheUsersWord,
         })
-    }
-
-    /// That is free, and its input has no fewer rows than before, though it may rest on two versions of the import.
-    fn is_an_edit_on_the_same_rows_of_one_import(&self) -> bool {
-        let [old, new] = [self.old, self.new].map(|it| {
-            BTreeSet::from_iter(
-                it.making.iter().flat_map(|it| &it.inputs).map(|it| Rc::as_ptr(&it.1)),
-            )
-        });
-        old == new && self.new.imports().len() == 1
     }
 
     /// One that the new rows lack because their sources were read to their lowest end.

@@ -191,7 +191,15 @@ impl Swap<'_> {
         let (table, present) = (&self.judge.tables[version.table], self.present(version));
         (table.declared.is_complete || version.is_surely_complete(self.bundle))
             && self.judge.names.get(&table.names[0]) == Some(&version.table)
-            && has_all(self.rows(version), self.rows(present))
+            && self.may_lack(version, present).is_empty()
+    }
+
+    /// The blocks in which counts fail to show that a `version` has all rows of an `other`.
+    fn may_lack(&self, version: &Version, other: &Version) -> BTreeSet<u32> {
+        let [own, its] = [version, other].map(|it| self.present(version).line_of(it));
+        let is_kin = std::ptr::eq(version, other) || own.is_some() && own == its;
+        let has = |row| is_kin && self.rows(version).binary_search(row).is_ok();
+        self.rows(other).iter().filter(|it| !has(it)).map(|it| it.block).collect()
     }
 
     /// The present versions of the imports that are declared to replace this one's.
@@ -232,14 +240,18 @@ impl Swap<'_> {
                     .all(|it| present.block(it).rows <= version.block(it).rows))
     }
 
-    /// Whether a table between lacks rows of an import that the bundle had, and the import still has.
+    /// Whether a table between may lack rows of an import, in a block where the bundle had them and the import has.
     pub fn may_have_an_outdated_source(&self) -> bool {
         let sources = self.new.making.iter().flat_map(|it| it.other_inputs());
         let reads = match self.is_publish {
             true => self.new.reads.iter().collect_vec(),
             false => sources.flat_map(|(_, it)| &it.reads).collect(),
         };
-        reads.into_iter().any(|it| !has_all(self.rows(it), &self.still_had(it)))
+        reads.into_iter().any(|it| {
+            let mut had = self.old.reads.iter().filter(|old| self.replaces(it.table, old.table));
+            let gained = self.may_lack(it, self.present(it));
+            had.any(|old| !gained.is_empty() && !self.may_lack(it, old).is_disjoint(&gained))
+        })
     }
 
     /// The rows that the bundle had read of this version's import, or of one that it replaces, and that it has now.

@@ -293,10 +293,15 @@ impl Judge<'_> {
         let ends = whole.reads.iter().flat_map(|it| [it.tip, after(&it.rows)]).chain(named);
         let first = blocks_of(bundle..bundle + 1).start;
         let ends = ends.sorted().rev().chain(shown).map(|it| it.max(first)).dedup();
-        let ends = ends.filter(|it| blocks_of(bundle..bundle + 1).contains(it) && !is_seen(whole));
+        let mut ends =
+            ends.filter(|it| blocks_of(bundle..bundle + 1).contains(it) && !is_seen(whole));
         let making = whole.making.as_ref().expect("a run makes it");
-        let mut cut = ends.map(|end| Content::made(Making { end, ..making.clone() }));
-        cut.find(is_seen).map_or_else(|| whole.clone(), Rc::new)
+        let cut = |end| Content::made(Making { end, ..making.clone() });
+        let Some(end) = ends.find(|it| is_seen(&cut(*it))) else { return whole.clone() };
+        // Any later end that gives the same rows may be the true one.
+        let later = making.inputs.iter().flat_map(|it| &it.1.rows).map(|it| it.block);
+        let later = later.filter(|it| *it >= end).sorted().dedup().map(cut);
+        later.take_while(is_seen).last().unwrap_or_else(|| cut(end)).into()
     }
 
     fn count_refused_loss(&mut self, table: usize, plan: &Plan, outcome: &Outcome) {

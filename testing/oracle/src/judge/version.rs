@@ -1,6 +1,8 @@
 //! One version of an imported source, beside the truth.
 
+use std::iter::successors;
 use std::ops::Range;
+use std::rc::Rc;
 
 use itertools::Itertools;
 
@@ -27,6 +29,9 @@ pub struct Version {
     /// The files that those took rows from, as they were imported.
     retracted: Vec<File>,
     blocks: Vec<Block>,
+    /// The one that it followed.
+    before: Option<Rc<Self>>,
+    is_replacement: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -61,8 +66,9 @@ impl Version {
         chain: &Chain,
         (table, retractions): (usize, usize),
         (import, mut new): (&Import, Vec<File>),
-        previous: Option<&Self>,
+        before: Option<Rc<Self>>,
     ) -> Self {
+        let previous = before.as_deref();
         let kept = previous.filter(|_| !matches!(import.mode, Mode::Plain | Mode::Replace));
         let until = import.retracts_from().unwrap_or(BLOCKS);
         let mut files = kept.map(|it| it.files.clone()).unwrap_or_default();
@@ -71,17 +77,7 @@ impl Version {
             files.iter().filter(|it| it.rows.last().is_some_and(|it| it.block >= until)).cloned(),
         );
         files.iter_mut().for_each(|it| it.rows.retain(|row| row.block < until));
-        // An append passes over a retracted file that was no shard, once the source covers its blocks again.
-        let may_pass_over = import.mode == Mode::Append
-            && match import.export.layout {
-                Layout::Partitions | Layout::RangedShards(_) => false,
-                Layout::Shards(_) | Layout::Dealt => import.export.files == 1,
-                Layout::Ranges | Layout::BundleParts | Layout::Days | Layout::Sorted(_) => true,
-            };
-        new.retain(|file| {
-            let is_covered = |it: &Self| file.rows.last().is_some_and(|row| row.block < it.tip);
-            !(may_pass_over && kept.is_some_and(|it| it.has_retracted(file) && is_covered(it)))
-        });
+        new.retain(|file| !kept.is_some_and(|it| it.passes_over(import, file)));
         let is_held = |row: &Row| {
             row.block < until && kept.is_some_and(|it| it.rows.binary_search(row).is_ok())
         };
@@ -138,6 +134,8 @@ impl Version {
             retractions,
             retracted,
             blocks,
+            before: before.clone(),
+            is_replacement: matches!(import.mode, Mode::Replace | Mode::Retract),
         };
         version.mark_silences();
         if let Some(previous) = previous.filter(|_| import.mode == Mode::Replace) {
@@ -189,8 +187,29 @@ impl Version {
             .any(|it| it.rows == 0 && (it.is_vouched || it.was_vouched || it.is_named))
     }
 
+    /// The last `--replace` before `version`, or else the first import. None if a restore has undone that version, or
+    /// it is of another source.
+    pub fn line_of(&self, version: &Self) -> Option<*const Self> {
+        let all = successors(Some(self), |it| it.before.as_deref());
+        let mut earlier = all.skip_while(|it| !std::ptr::eq(*it, version));
+        earlier.find(|it| it.is_replacement || it.before.is_none()).map(std::ptr::from_ref)
+    }
+
     pub fn has_retracted(&self, file: &File) -> bool {
         self.retracted.iter().any(|it| (&it.rows, it.load) == (&file.rows, file.load))
+    }
+
+    /// An append passes over a retracted file that was no shard, once the source covers its blocks again.
+    pub fn passes_over(&self, import: &Import, file: &File) -> bool {
+        let is_alone = match import.export.layout {
+            Layout::Partitions | Layout::RangedShards(_) => false,
+            Layout::Shards(_) | Layout::Dealt => import.export.files == 1,
+            Layout::Ranges | Layout::BundleParts | Layout::Days | Layout::Sorted(_) => true,
+        };
+        import.mode == Mode::Append
+            && is_alone
+            && self.has_retracted(file)
+            && file.rows.last().is_some_and(|row| row.block < self.tip)
     }
 
     /// Whether its files vouch for all blocks of a bundle that have rows, and leave none unsure.

@@ -224,6 +224,82 @@ fn any_other_replacement_keeps_every_row() {
 }
 
 #[test]
+fn equal_counts_do_not_show_that_a_stale_table_has_its_imports_rows() {
+    let spoilt = || Some(Placeholders(2200..2208));
+    let copied = |name| Script::both(Ranges).import(name, Ranges, spoilt()).run(Copy, &[name], S);
+    let replaced = |name| copied(name).import(name, Ranges, None);
+    let retracted = || replaced(Logs).with(|it| it.mode = Mode::FromBlock(2100));
+    let appended = |script: Script, flaw| {
+        (script.import(Logs, Ranges, flaw))
+            .with(|it| (it.mode, it.export.blocks) = (Mode::Append, 2100..3000))
+    };
+    let short =
+        || Script::both(Ranges).import(Logs, Ranges, None).with(|it| it.export.blocks.end = 2100);
+    let restored = appended(short(), spoilt()).run(Copy, &[Logs], S).then(Step::Restore(Logs));
+    let moved = |script: Script| script.run(Copy, &[Logs], T).run(Copy, &[S], T);
+    let stale = || Refused("`rebundle refresh s`");
+    check(vec![
+        ("after --replace", moved(replaced(Logs)), stale()),
+        ("after --from-block", moved(retracted()), stale()),
+        ("after a restore", moved(appended(restored, None)), stale()),
+        (
+            "of an import that is declared to replace another",
+            (replaced(Logs2).run(Copy, &[Logs], T).declare(Logs2, Word::Replaces(Logs))).run(
+                Copy,
+                &[S],
+                T,
+            ),
+            stale(),
+        ),
+        (
+            "it is not complete there",
+            replaced(Logs).run(Enrich, &[Txs, S], T).run(Join, &[Txs, S], T),
+            stale(),
+        ),
+        (
+            "the same rows in other files change nothing",
+            moved(
+                (Script::both(Ranges).run(Copy, &[Logs], S).import(Logs, SHARDS, None))
+                    .with(|it| it.mode = Mode::Plain),
+            ),
+            Done,
+        ),
+    ]);
+}
+
+#[test]
+fn an_edit_does_not_give_a_stale_source_the_place_of_its_import() {
+    let united = || {
+        (Script::both(SHARDS).import(Logs, SHARDS, Some(LostFile(0))).run(Copy, &[Logs], S))
+            .import(Logs, SHARDS, None)
+            .run(Union, &[S, Logs], T)
+    };
+    check(vec![
+        ("an edit", united().run(Join, &[S, Logs], T), Refused("`rebundle refresh s`")),
+        ("a repeat", united().run(Union, &[S, Logs], T), Done),
+    ]);
+}
+
+#[test]
+fn a_declaration_says_nothing_of_earlier_files_that_a_stopped_run_has_read() {
+    let stopped = |flaw| {
+        (Script::both(SHARDS).run(Copy, &[Logs], T).import(Logs2, SHARDS, flaw))
+            .run(Filter(2), &[Logs2], T)
+            .stopped()
+    };
+    let resumed =
+        |script: Script| script.declare(Logs2, Word::Replaces(Logs)).then(Step::Resume(RunNo(4)));
+    let mended = stopped(Some(LostFile(0))).import(Logs2, SHARDS, None);
+    let verdicts = [stopped(None), mended].map(|it| {
+        let history = play(&Product::InProcess(Sabotaged(None)), resumed(it));
+        assert!(history.violation.is_none(), "{history}");
+        let last = history.commands.last().and_then(|it| it.1.clone()).expect("it has ended");
+        (last.end, last.committed.len(), last.said.contains("has changed since this run read it"))
+    });
+    assert_eq!(verdicts, [(End::Done, 3, false), (End::Failed, 0, true)]);
+}
+
+#[test]
 fn an_import_keeps_its_rows() {
     let again =
         |flaw| Script::both(Ranges).import(Logs, SHARDS, flaw).with(|it| it.mode = Mode::Plain);

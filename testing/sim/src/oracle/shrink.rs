@@ -111,7 +111,13 @@ impl Oracle {
         let own = run.open.bundles.iter().flat_map(history);
         let own = own.filter(|swap| swap.by.run == job.run && swap.version < table.version);
         let spared = history(job.bundle).filter(|swap| swap.seq < run.opened.seq).map(rows).max();
-        let lost = stake.replaced + spared.unwrap_or(0);
+        let mut lost = stake.replaced + spared.unwrap_or(0);
+        // One that would shrink its own bundle may be judged with the rest of its run.
+        if spared
+            .is_some_and(|it| it > 0 && self.rows_made(run, [job.bundle].into_iter()) * 10 <= it)
+        {
+            lost = lost.max(stake.peak);
+        }
         stake.is_outgrown && lost > 0 && own.map(rows).sum::<u64>() * 10 <= lost
     }
 

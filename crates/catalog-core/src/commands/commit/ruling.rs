@@ -1,18 +1,18 @@
 //! Decides a commit from the records, and writes nothing.
 
-use rebundle_model::RunId;
 use rebundle_model::catalog_link::{Commit, JobAnswer};
 use rebundle_model::job::{Manifest, Outcome};
+use rebundle_model::{BundleId, BundleSet, RunId};
 
 use super::{CommitTxn, unknown_run};
 use crate::Result;
 use crate::commands::{remake, repair, unchanged, undo};
 use crate::guards::erasure::{Comparison, Objection};
 use crate::guards::staged;
-use crate::state::keys;
-use crate::state::records::{Content, Guard, Held, Run, Standing};
+use crate::state::records::{Content, Held, Run, Standing};
 use crate::state::sabotage::Sabotage;
 use crate::state::store::Typed;
+use crate::state::{keys, summaries};
 
 /// What a commit comes to, before its files are looked at.
 #[expect(clippy::large_enum_variant, reason = "most are swaps")]
@@ -45,6 +45,23 @@ impl CommitTxn<'_, '_> {
         let table = &self.tables[&self.runs[&commit.job.run].0.opened.table];
         let clash = self.makers.clash(self.txn, table, content)?;
         Ok(clash.map_or(ruling, |reason| Ruling::Refuse(Outcome::Conflicted { reason })))
+    }
+
+    /// Those that older runs hold in a `run`'s bundles but `this` one.
+    fn rows_to_replace(&self, run: &Run, this: BundleId) -> Result<u64> {
+        let others = run.bundles.difference(&BundleSet::from_iter([this]));
+        let swapped = self.swapped.get(&run.opened.table).into_iter().flatten();
+        let (unchanged, swapped) = (
+            others.difference(&swapped.clone().map(|it| *it.0).collect()),
+            swapped.filter(|it| others.contains(*it.0)).map(|it| it.1),
+        );
+        let held = summaries::held(self.txn, run.opened.table, &unchanged)?;
+        Ok(held
+            .iter()
+            .chain(swapped)
+            .filter(|it| it.by.seq < run.opened.seq)
+            .map(|it| it.rows)
+            .sum())
     }
 
     fn rule_on_rows(&self, Commit { job, manifest }: &Commit) -> Result<Ruling> {
@@ -177,7 +194,13 @@ impl CommitTxn<'_, '_> {
                     None => None,
                 };
                 let guard = progress.guard.map(|it| it.after_swap(held.as_ref(), content.as_ref()));
-                Ok(match guard.and_then(Guard::objection) {
+                let more = match guard.zip(held.as_ref()) {
+                    Some((it, held)) if it.is_outgrown(held, content.as_ref()) => {
+                        self.rows_to_replace(run, job.bundle)?
+                    }
+                    Some(_) | None => 0,
+                };
+                Ok(match guard.and_then(|it| it.objection(more)) {
                     Some(reason) => Ruling::Refuse(Outcome::Conflicted { reason }),
                     None => Ruling::Swap { held, content, comparison },
                 })

@@ -1,17 +1,21 @@
 //! Which of the imports behind new rows are complete.
 //!
 //! One is complete in a bundle if it is declared so, or if [its files vouch](Census::is_complete) for that
-//! bundle. It is not complete through a table that was made before it gained rows there.
+//! bundle. It is not complete through a table that was made before it gained rows there. Nor does a declaration
+//! say anything of the files that it had given up by then.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rebundle_model::census::Census;
-use rebundle_model::{BlockSet, BundleId, TableId};
+use rebundle_model::{BlockSet, BundleId, BundleSet, TableId, TableName};
 
 use super::reasons::Reasons;
-use super::rule::Replacement;
-use crate::state::censuses::{CensusId, Trust};
+use super::rule::{NewRows, Replacement};
+use crate::lineage::sets::united;
+use crate::state::censuses::{CensusId, Stamps, Trust};
 use crate::state::keys::{self, Key};
+use crate::state::load;
+use crate::state::provenance::State;
 use crate::state::store::Typed;
 use crate::{Records, Result};
 
@@ -71,6 +75,26 @@ impl Replacement {
         let stamps = self.new.behind.states().filter_map(|it| Some((it.0, it.1.at(bundle)?)));
         let open = stamps.filter(|(id, it)| it.trust != Trust::Vouched && !self.is_declared(*id));
         open.map(|(id, it)| (id, it.census, bundle)).collect()
+    }
+
+    /// The imports that were declared since the run was opened, each with the run's bundles that have not read its
+    /// present files.
+    pub fn outgrown(&self, records: &dyn Records) -> Result<Vec<(TableName, BundleSet)>> {
+        let (NewRows { behind, bundles, seq, .. }, mut found) = (&*self.new, Vec::new());
+        for (id, import) in &self.imports {
+            if seq.zip(import.declared).is_some_and(|(run, it)| run <= it)
+                && let Some(table) = load::table_with_id(records, *id)?
+            {
+                let present = Stamps::load(records, *id, table.version)?;
+                let changed = |it: State| it.1.bundles().difference(&it.1.shared_with(&present));
+                let its = match behind.spanned.states_of(*id).all(|it| changed(it).is_empty()) {
+                    true => united(behind.read.states_of(*id).map(changed)),
+                    false => bundles.clone(),
+                };
+                found.push((import.name.clone(), its));
+            }
+        }
+        Ok(found)
     }
 
     fn is_declared(&self, import: TableId) -> bool {

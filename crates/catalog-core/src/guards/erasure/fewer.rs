@@ -1,16 +1,15 @@
-//! A derived source may not give fewer of an import's rows than a bundle had, unless the import itself gave
-//! them up.
+//! A derived source may not [lack](Counted::lacks) rows of an import that a bundle had, unless the import itself
+//! gave them up.
 
 use itertools::Itertools;
 use rebundle_model::{BlockSet, BundleId, TableId};
 
 use super::reasons::Remedy;
 use super::rule::Replacement;
+use crate::lineage::counted::Counted;
 use crate::lineage::retracted;
 use crate::lineage::sets::united;
-use crate::state::keys;
 use crate::state::provenance::State;
-use crate::state::store::Typed;
 use crate::state::survey::Lag;
 use crate::{Records, Result};
 
@@ -60,12 +59,13 @@ impl Replacement {
         if has_its_place && !lag.outdated.contains(bundle) {
             return Ok(None);
         }
-        let census = |import, id| records.find(&keys::census(import, id, bundle));
-        let has = own.map_or(Ok(Some(Default::default())), |it| census(lag.import, it))?;
-        let fewer_than = |(import, stamps): State| match stamps.at(bundle) {
+        let only = &[bundle].into_iter().collect();
+        let count = |it: State| Counted::load(records, it, only).map(|mut it| it.remove(0));
+        let has = own.map_or(Ok(Some(Counted::default())), |_| count((lag.import, &lag.stamps)))?;
+        let fewer_than = |state: State| match state.1.at(bundle) {
             Some(it) if Some(it.census) != own => {
-                Ok(match has.as_ref().zip(census(import, it.census)?) {
-                    Some((has, other)) => has.fewer_than(bundle, &other),
+                Ok(match has.as_ref().zip(count(state)?) {
+                    Some((has, other)) => has.lacks(bundle, &other),
                     // Files that were never counted may have had any rows.
                     None => bundle.blocks().into(),
                 })
@@ -75,9 +75,10 @@ impl Replacement {
         let states =
             held.iter().filter(|it| self.are_one(lag.import, it.0) && it.1.at(bundle).is_some());
         // No record says which state came through this source. If it has not changed, that was the least.
+        // But an edit may give it the part of another source.
         let mut pins = self.new.making.sources.iter().filter(|it| it.0.id == lag.source);
-        let is_as_before =
-            pins.all(|(source, version)| self.read_before.get(source) == Some(version));
+        let is_as_before = self.is_unchanged
+            && pins.all(|(source, version)| self.read_before.get(source) == Some(version));
         let combine =
             if has_its_place && is_as_before { BlockSet::intersection } else { BlockSet::union };
         let each = states.copied().map(fewer_than);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use rebundle_model::{TableId, TableName};
+use rebundle_model::{RunSeq, TableId, TableName};
 
 use crate::lineage::cache::Cache;
 use crate::state::imports::{self, ColumnNames};
@@ -19,6 +19,8 @@ pub struct Import {
     columns: Option<ColumnNames>,
     pub is_declared_complete: bool,
     pub replaces: BTreeSet<TableId>,
+    /// The last run that was accepted before either was last declared.
+    pub declared: Option<RunSeq>,
 }
 
 /// Only an import with a name can be declared anything.
@@ -77,7 +79,9 @@ impl KnownImports {
                 standing != Standing::Named && imports::replacer(records, id)?.is_some();
             let is_declared_complete = load::declarations(records, id)?.complete || is_replaced;
             let (name, replaces) = (name.clone(), imports::replaced_by(records, id)?);
-            Ok(Import { name, standing, columns, is_declared_complete, replaces })
+            let declared = is_declared_complete.then(|| records.find(&keys::declared_seq(id)));
+            let declared = declared.transpose()?.flatten();
+            Ok(Import { name, standing, columns, is_declared_complete, replaces, declared })
         })
     }
 

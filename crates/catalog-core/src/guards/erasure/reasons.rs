@@ -23,6 +23,8 @@ pub struct Reasons {
     pub changes_chains: bool,
     /// The target, if it has yet to take a reorg.
     forked: Option<TableName>,
+    /// An import that was declared only once it had other files than the run reads.
+    outgrown: Option<TableName>,
 }
 
 /// For a derived `source` that is older than an `import`.
@@ -45,6 +47,10 @@ impl Remedy {
 }
 
 impl Reasons {
+    pub fn outgrown(import: &TableName) -> Self {
+        Self { outgrown: Some(import.clone()), ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.unvouched.is_empty()
             && self.outdated.is_empty()
@@ -83,6 +89,13 @@ impl Reasons {
             return Unproven {
                 cause: "one chain's rows may give way to those of another chain".into(),
                 way_on: "if that is meant, pass `--allow-other-chain`".into(),
+            };
+        }
+        if let Some(import) = &self.outgrown {
+            return Unproven {
+                cause: format!("`{import}` has changed since this run read it"),
+                way_on: "its declaration came later, and holds for its present files; close the run if it is open"
+                    .into(),
             };
         }
         let (mut causes, mut commands, mut steps) = (Vec::new(), Vec::new(), Vec::new());
@@ -148,7 +161,7 @@ impl Fewer {
         let (Remedy { source, import, .. }, blocks) =
             (&self.remedy, list_ranges(self.blocks.ranges()));
         Problem::conflict(format!(
-            "`{source}` has fewer rows of `{import}` in blocks {blocks} than `{target}` was made from"
+            "`{source}` has fewer rows of `{import}` in blocks {blocks} than `{target}` was made from, or older ones"
         ))
         .hint(format!(
             "{}, or run its function on those blocks if it was given other `--blocks`",

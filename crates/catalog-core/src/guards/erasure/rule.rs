@@ -16,7 +16,7 @@ use std::rc::Rc;
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleId, BundleSet, RunId, TableId};
+use rebundle_model::{BundleId, BundleSet, RunId, RunSeq, TableId, TableName};
 
 use super::complete::Censuses;
 use super::fewer::Fewer;
@@ -36,6 +36,8 @@ pub struct NewRows {
     pub behind: Rc<Provenance>,
     pub holes: Holes,
     pub bundles: BundleSet,
+    /// The place of their run, once that is committing.
+    pub seq: Option<RunSeq>,
 }
 
 /// New rows in the place of those that were made in one way.
@@ -49,11 +51,13 @@ pub struct Replacement {
     pub read_before: BTreeMap<Source, TableVersion>,
     /// What is behind those now. None if they are the new rows' sources too.
     now: Option<Provenance>,
-    is_unchanged: bool,
+    pub is_unchanged: bool,
     /// All that are behind either.
     pub imports: BTreeMap<TableId, Rc<Import>>,
     /// It is the same for every bundle.
     pub fewer_of_whole: Option<Fewer>,
+    /// Each import that was declared after the open, with the bundles of the run that have read other files of it.
+    outgrown: Vec<(TableName, BundleSet)>,
 }
 
 pub enum Verdict {
@@ -78,7 +82,7 @@ impl NewRows {
     ) -> Result<Self> {
         let (target, bundles) = (target.id(), input.bundles.clone());
         let (making, behind) = (Making::planned(functions, input, target), behind.into());
-        Ok(Self { target, making, behind, holes: input.holes()?, bundles })
+        Ok(Self { target, making, behind, holes: input.holes()?, bundles, seq: None })
     }
 
     /// With their survey. That may read a census of each bundle, and so is spared where no rows of the `target` could
@@ -161,7 +165,9 @@ impl Replacement {
                 now,
                 imports,
                 fewer_of_whole: None,
+                outgrown: Vec::new(),
             };
+            it.outgrown = it.outgrown(records)?;
             it.fewer_of_whole = it.fewer_of_whole(records)?;
             found.push((old.bundles, it.into()));
         }
@@ -182,6 +188,9 @@ impl Replacement {
         }
         if let Some(fewer) = self.fewer(records, bundle)? {
             return Ok(Verdict::Fewer(fewer));
+        }
+        if let Some((import, _)) = self.outgrown.iter().find(|it| it.1.contains(bundle)) {
+            return Ok(Verdict::Unproven { reasons: Reasons::outgrown(import), is_edit: false });
         }
         let sides @ Sides { new, recorded, now } = &self.sides(bundle);
         if self.is_free_on_old_imports(sides) {

@@ -151,7 +151,8 @@ impl Swaps {
             }
             let (target, making) = (run.opened.table, Making::of_run(records, run)?);
             let (holes, bundles) = (Holes::of_run(records, &job.run)?, run.bundles.clone());
-            let new = Rc::new(NewRows { target, making, behind, holes, bundles });
+            let seq = Some(run.opened.seq);
+            let new = Rc::new(NewRows { target, making, behind, holes, bundles, seq });
             Replacement::all((records, &self.imports), &new, (&held.made_by().run, &old))
         })?;
         Ok(rules.iter().find(|it| it.0.contains(job.bundle)).map(|it| it.1.clone()))

@@ -73,6 +73,9 @@ pub struct Guard {
     /// The rows to replace that its release did not count.
     #[serde(default)]
     pub retracted: u64,
+    /// The last version of its table whose rows were counted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub counted: Option<TableVersion>,
 }
 
 /// The answer to the placing or the switch of a stage.

@@ -19,7 +19,7 @@ fn a_source_gives_no_fewer_rows_of_an_import_than_the_bundle_had() {
     let mut catalog = outdated();
     assert_eq!(
         catalog.stops(COPY, &["staging"], "t"),
-        "refused: `staging` has fewer rows of `logs` in blocks 1200:1400 than `t` was made from / run \
+        "refused: `staging` has fewer rows of `logs` in blocks 1200:1400 than `t` was made from, or older ones / run \
          `rebundle refresh staging`, or run its function on those blocks if it was given other `--blocks`"
     );
     assert!(!catalog.may_publish("staging", "t"));
