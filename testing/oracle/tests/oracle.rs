@@ -226,7 +226,6 @@ fn the_judge_knows_of_files_passed_over_bundles_removed_and_moves_after_an_edit(
         130_004_888,
         130_012_719,
         130_023_426,
-        130_024_887,
         130_027_019,
     ];
     seeds.into_iter().for_each(assert_holds);
@@ -234,7 +233,7 @@ fn the_judge_knows_of_files_passed_over_bundles_removed_and_moves_after_an_edit(
 
 #[test]
 fn an_edit_does_not_lose_the_rows_that_one_of_its_sources_had_only_by_another() {
-    assert_holds(140_026_983);
+    [140_026_983, 130_024_887].into_iter().for_each(assert_holds);
 }
 
 #[test]
@@ -259,10 +258,15 @@ fn the_judge_takes_the_last_end_that_gives_a_tables_rows() {
 
 #[test]
 fn names_vouch_after_an_overlap_without_rows() {
-    [140_003_634, 140_023_301, 140_025_930].into_iter().for_each(assert_holds);
+    [140_003_634, 140_023_301, 140_025_930, 150_005_913].into_iter().for_each(assert_holds);
 }
 
 #[test]
 fn an_overlap_is_compared_with_the_files_of_its_export_that_are_passed_over() {
-    [140_005_341, 140_022_075].into_iter().for_each(assert_holds);
+    [140_005_341, 140_022_075, 150_004_799].into_iter().for_each(assert_holds);
+}
+
+#[test]
+fn the_judge_knows_that_a_retraction_without_rows_ends_its_source() {
+    assert_holds(150_004_007);
 }

@@ -61,7 +61,9 @@ fn a_swap_that_shrinks_rows_which_came_after_the_release_is_judged_with_the_rest
         catalog.open("fix", "t", 0..3);
         let made = [(0, 0), (1, rest), (2, rest)];
         assert_eq!(release(&mut catalog, "fix", &made), (0, 2 * rest));
-        catalog.commit_each("big", &[0, 1, 2], Some(100));
+        for job in ["big.0.0", "big.1000.0", "big.2000.0"] {
+            assert_eq!(commit(&mut catalog, job, 100), committed(100));
+        }
         for (bundle, rows) in made {
             let _it_shows_in_the_rows =
                 commit(&mut catalog, &format!("fix.{}.0", bundle * 1000), rows);

@@ -99,7 +99,7 @@ pub async fn only_new(
 }
 
 /// A `name` that holds the rows of a `listed` file, and gives other blocks than its own did.
-fn renamed<'a>(name: &'a str, listed: &Input) -> Option<Named<'a>> {
+pub fn renamed<'a>(name: &'a str, listed: &Input) -> Option<Named<'a>> {
     let (named, rows) = (names::parse(name)?, listed.file.blocks);
     let before = names::parse(&File::kept(listed.clone()).name).map(|it| it.blocks);
     let holds_rows = named.blocks.start <= rows.start && rows.end <= named.blocks.end;

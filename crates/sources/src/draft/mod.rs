@@ -8,7 +8,7 @@ mod guessed_types;
 mod inspect;
 mod meanings;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -161,7 +161,15 @@ pub async fn begin(
         decimals::narrow(&mut columns, &earlier.columns, (&files, &kept)).await?;
     }
     let (datasets, mut unplaced) = (datasets(files.iter().chain(&kept)), Vec::new());
-    let mut witnesses = kept.iter().chain(&files).map(Witness::of).collect_vec();
+    // A sparse source's longer export may have the same bytes, under a name that vouches for more.
+    let later_names: HashMap<_, _> = again.iter().map(|(it, key)| (key, &*it.name)).collect();
+    let witnesses = kept.iter().map(|it| match later_names.get(&it.input.file.key) {
+        Some(name) if append::renamed(name, &it.input).is_some() => {
+            Witness { name, is_new: true, ..Witness::of(it) }
+        }
+        Some(_) | None => Witness::of(it),
+    });
+    let mut witnesses = witnesses.chain(files.iter().map(Witness::of)).collect_vec();
     for file in empty.iter().filter(|_| !is_lookup) {
         match names::parse(&file.name).filter(|_| file.is_like(&datasets, &columns)) {
             Some(named) => {

@@ -96,8 +96,8 @@ impl Version {
             block.is_named = before.is_named && import.mode != Mode::Replace;
             block.was_vouched = before.has_users_word() && import.mode != Mode::Replace;
         }
-        // Files without rows or ranges cannot move an end that the user has given.
-        let ends_exactly = |it: &Self| it.block(it.tip - 1).is_vouched;
+        // Files without rows or ranges cannot move an end that the user has given, as a retraction does.
+        let ends_exactly = |it: &Self| until < it.tip || it.block(it.tip - 1).is_vouched;
         let shows_nothing = kept.is_some_and(ends_exactly)
             && !import.declares_blocks
             && !import.export.layout.has_parts_that_name_blocks()

@@ -81,7 +81,7 @@ impl Replacement {
             && pins.all(|(source, version)| self.read_before.get(source) == Some(version));
         let combine =
             if has_its_place && is_as_before { BlockSet::intersection } else { BlockSet::union };
-        let each = states.copied().map(fewer_than);
+        let each = states.clone().copied().map(fewer_than);
         let mut blocks =
             each.process_results(|it| it.reduce(|a, b| combine(&a, &b)))?.unwrap_or_default();
         if let Some((import, stamps)) = lag.present.as_ref().filter(|_| !blocks.is_empty()) {
@@ -89,11 +89,10 @@ impl Replacement {
         }
         // Its own source may have followed one reorg, and not yet the next. Nothing shows that of another.
         if has_its_place {
-            blocks = blocks.difference(&retracted::since(
-                records,
-                held.iter().copied(),
-                &blocks.bundles(),
-            )?);
+            let others = states.filter(|it| it.1.at(bundle).map(|it| it.census) != own);
+            let each = others.map(|it| retracted::since(records, [*it], &blocks.bundles()));
+            let from_all = each.process_results(|it| it.reduce(|a, b| a.intersection(&b)))?;
+            blocks = blocks.difference(&from_all.unwrap_or_default());
         }
         Ok(blocks.hull().map(|it| Fewer { remedy: self.remedy(lag), blocks: it.into() }))
     }
