@@ -38,7 +38,9 @@ impl<'a, 'chain> Player<'a, 'chain> {
                 self.judge.note_lifted(step, number);
                 return Ok(());
             }
-            if !self.follow(&hints_in(&outcome.said), heeds)? {
+            // A refused bundle stays so, with its reason. Its hint asks for a new run.
+            let is_answered = matches!(step, Step::Resume(_)) && number > 0;
+            if is_answered || !self.follow(&hints_in(&outcome.said), heeds)? {
                 return Ok(());
             }
         }

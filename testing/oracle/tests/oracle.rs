@@ -270,3 +270,13 @@ fn an_overlap_is_compared_with_the_files_of_its_export_that_are_passed_over() {
 fn the_judge_knows_that_a_retraction_without_rows_ends_its_source() {
     assert_holds(150_004_007);
 }
+
+#[test]
+fn a_short_source_is_not_read_as_empty_where_no_other_keeps_the_tables_rows() {
+    assert_holds(150_009_585);
+}
+
+#[test]
+fn an_overlapping_append_fills_a_hole_without_rows() {
+    assert_holds(130_010_073);
+}

@@ -63,15 +63,20 @@ pub(crate) fn among(
     }
     let (mut voids, mut in_all, mut unexcused) =
         (Voids::default(), blocks.clone(), BlockSet::default());
+    // Only a source that has a block can keep another arm's rows there.
+    let mut unkept = blocks.clone();
     for (&(_, end), imports) in sources.iter().zip(read) {
         let lacking = blocks.intersection(&blocks_from(end));
+        unkept = imports
+            .iter()
+            .fold(unkept, |left, it| left.intersection(&lacking.union(&by_import.of([it]))));
         let excused = by_import.of(&imports).intersection(&lacking);
         imports.iter().for_each(|it| voids.add(*it, &by_import.of([it]).intersection(&lacking)));
         in_all = in_all.intersection(&excused);
         unexcused = unexcused.union(&lacking.difference(&excused));
     }
     let gone = gone.union(&in_all);
-    let limit = gone.union(&unexcused).hull().map_or(u64::MAX, |it| it.start);
+    let limit = gone.union(&unexcused).union(&unkept).hull().map_or(u64::MAX, |it| it.start);
     let kept_until = voids.all().difference(&blocks_from(limit)).hull().map(|it| it.end);
     let voids = voids.within(&blocks_before(kept_until.unwrap_or(0)));
     Ok(Shortening { gone, kept_until, voids, unexcused })

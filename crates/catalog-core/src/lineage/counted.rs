@@ -3,7 +3,7 @@
 //! Counts tell only where one has all rows of the other, as an import's next version must. That makes a *line* of
 //! censuses. A `--replace` begins a new one, a restore takes censuses out of theirs, and a retraction takes blocks.
 
-use std::iter::zip;
+use std::sync::LazyLock;
 
 use itertools::izip;
 use rebundle_model::census::Census;
@@ -15,6 +15,8 @@ use crate::state::provenance::State;
 use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::{Records, Result};
+
+static NO_ROWS: LazyLock<Census> = LazyLock::new(Census::default);
 
 /// One bundle of an import, at some time. The default has no rows.
 #[derive(Default)]
@@ -49,13 +51,15 @@ impl Counted {
         Ok(each.collect())
     }
 
-    /// The blocks of its `bundle` in which the `other` may have a row that it lacks.
+    /// The blocks of its `bundle` in which the `other` may have a row that it lacks, but for reorgs.
     pub fn lacks(&self, bundle: BundleId, other: &Self) -> BlockSet {
         let is_kin = self.line.is_some() && self.line == other.line;
-        let counts = zip(self.census.rows.unpack(), other.census.rows.unpack());
-        let lacking = zip(bundle.first_block().., counts).filter(|&(block, (own, its))| {
-            its > if is_kin && !self.changed.contains(block) { own } else { 0 }
-        });
-        BlockSet::of_blocks(lacking.map(|it| it.0))
+        if is_kin { &self.census } else { &NO_ROWS }.fewer_than(bundle, &other.census)
+    }
+
+    /// Those of its `bundle` in which the `present` state may have a row that it lacks.
+    pub fn gained_by(&self, bundle: BundleId, present: &Self) -> BlockSet {
+        let with_rows = NO_ROWS.fewer_than(bundle, &present.census);
+        self.lacks(bundle, present).union(&with_rows.intersection(&self.changed))
     }
 }

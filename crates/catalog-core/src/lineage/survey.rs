@@ -175,7 +175,7 @@ fn gains(
                     amid.push(bundle);
                     continue;
                 };
-                let gained = was.lacks(bundle, &is).difference(&missing);
+                let gained = was.gained_by(bundle, &is).difference(&missing);
                 let sure = BlockSet::from(bundle.blocks()).difference(&was.census.unsure);
                 match gained.hull() {
                     Some(it) if it.start < sure.end() => amid.push(bundle),

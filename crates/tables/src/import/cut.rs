@@ -199,6 +199,16 @@ impl Cut {
         }
         let cut: HashSet<_> = files.iter().map(|it| &it.input.file.key).collect();
         found.retain(|it| !cut.contains(&it.meta.location.to_string()));
+        // A hole without rows is filled by the names that reach across it.
+        let holes = version.listing.coverage().blocks.gaps();
+        for file in &files {
+            let named = names::parse(&file.name).filter(|it| !it.is_part).map(|it| it.blocks);
+            for hole in
+                holes.intersection(&BlockSet::from_iter(named)).intersection(&blocks).ranges()
+            {
+                found.push(self.copy(file, version, *hole).await?);
+            }
+        }
         for file in files.iter().filter(|it| spans(it).overlaps(later)) {
             let copy = self.copy(file, version, later).await?;
             let marks = inspect(copy.clone()).await?.input.file.mark().zip(file.input.file.mark());

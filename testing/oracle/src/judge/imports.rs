@@ -19,8 +19,12 @@ impl Judge<'_> {
         let known = self.names.get(name).copied();
         let previous = known.and_then(|table| self.tables[table].version.clone());
         let Folder { files, lost, .. } = import.folder(chain);
+        // Parts whose names give the same blocks may be taken for shards.
+        let may_be_shards = export.layout == Layout::BundleParts && export.files > 1;
         let repeats_an_unreplaced_file = previous.iter().any(|it| {
-            files.iter().any(|file| it.has_retracted(file) && !it.passes_over(import, file))
+            files.iter().any(|file| {
+                it.has_retracted(file) && (may_be_shards || !it.passes_over(import, file))
+            })
         });
         let has_rows = files.iter().any(|file| !file.rows.is_empty());
         let (declared, retractions) = known

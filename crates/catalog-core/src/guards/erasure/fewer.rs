@@ -62,10 +62,13 @@ impl Replacement {
         let only = &[bundle].into_iter().collect();
         let count = |it: State| Counted::load(records, it, only).map(|mut it| it.remove(0));
         let has = own.map_or(Ok(Some(Counted::default())), |_| count((lag.import, &lag.stamps)))?;
-        let fewer_than = |state: State| match state.1.at(bundle) {
+        let compared = |state: State, by: fn(&Counted, BundleId, &Counted) -> BlockSet| match state
+            .1
+            .at(bundle)
+        {
             Some(it) if Some(it.census) != own => {
                 Ok(match has.as_ref().zip(count(state)?) {
-                    Some((has, other)) => has.lacks(bundle, &other),
+                    Some((has, other)) => by(has, bundle, &other),
                     // Files that were never counted may have had any rows.
                     None => bundle.blocks().into(),
                 })
@@ -81,11 +84,16 @@ impl Replacement {
             && pins.all(|(source, version)| self.read_before.get(source) == Some(version));
         let combine =
             if has_its_place && is_as_before { BlockSet::intersection } else { BlockSet::union };
-        let each = states.clone().copied().map(fewer_than);
+        // The guard of forks answers for other values after a reorg, and so does the option that lifts it.
+        let lacks = match self.new.behind.chains.is_allowed {
+            true => |own: &Counted, at, its: &Counted| own.census.fewer_than(at, &its.census),
+            false => Counted::lacks,
+        };
+        let each = states.clone().map(|it| compared(*it, lacks));
         let mut blocks =
             each.process_results(|it| it.reduce(|a, b| combine(&a, &b)))?.unwrap_or_default();
         if let Some((import, stamps)) = lag.present.as_ref().filter(|_| !blocks.is_empty()) {
-            blocks = blocks.intersection(&fewer_than((*import, stamps))?);
+            blocks = blocks.intersection(&compared((*import, stamps), Counted::gained_by)?);
         }
         // Its own source may have followed one reorg, and not yet the next. Nothing shows that of another.
         if has_its_place {
