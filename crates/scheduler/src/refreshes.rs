@@ -5,6 +5,7 @@
 
 mod applies;
 mod freshness;
+mod handover;
 mod switches;
 mod verdicts;
 
@@ -54,6 +55,8 @@ pub struct Refreshes {
     accepting: Turns<RunId>,
     /// From the look at a stage until its publish or restore is recorded.
     switching: Turns<StageName>,
+    /// A cancel must find the machine that works for its refresh.
+    handing_over: Mutex<()>,
     verdicts: Verdicts,
     unfinished: parking_lot::Mutex<BTreeMap<RunId, Arc<Machine>>>,
 }
@@ -115,6 +118,7 @@ impl Refreshes {
             submitter,
             accepting: Turns::default(),
             switching: Turns::default(),
+            handing_over: Mutex::new(()),
             verdicts: Verdicts::default(),
             unfinished,
         });
@@ -210,6 +214,7 @@ impl Refreshes {
     pub async fn list(&self) -> Result<Vec<RefreshStatus>, Problem> {
         // In this order, one that ends in between is not missed.
         let mut ids: BTreeSet<RunId> = self.unfinished.lock().keys().cloned().collect();
+        ids.extend(self.keeping_cancelled_ones_at_work());
         let history = HISTORY.start.into()..HISTORY.end.into();
         for (key, value) in self.state.scan_range(history, ENDED_LISTED).await? {
             let id = serde_json::from_slice(&value);
@@ -252,53 +257,6 @@ impl Refreshes {
                 return Ok(status);
             }
         }
-    }
-
-    /// Its status, and the changes of the machine that does its work, unless that has gone.
-    async fn watch(
-        &self,
-        id: &RunId,
-    ) -> Result<(RefreshStatus, Option<watch::Receiver<Refresh>>), Problem> {
-        let (mut next, mut all, mut changes) = (Some(id.clone()), Vec::new(), None);
-        while let Some(id) = next {
-            changes = self.machine(&id).map(|it| it.durable.subscribe());
-            let unknown = || Problem::not_found(format!("there is no refresh `{id}`"));
-            let status = self.find(&id).await?.ok_or_else(unknown)?.status().clone();
-            next = status.continued_by.clone();
-            all.push(status);
-        }
-        let status = all.into_iter().rev().reduce(|heir, own| refresh::continued(own, &heir));
-        Ok((status.expect("it was found"), changes))
-    }
-
-    /// Not to be dropped half way. It also stops the one that has taken over.
-    pub async fn cancel(self: Arc<Self>, id: RunId) -> Result<RefreshStatus, Problem> {
-        let mut next = Some(id.clone());
-        while let Some(id) = next {
-            if let Some(machine) = self.machine(&id) {
-                self.change(&machine, Refresh::cancel).await?;
-            }
-            next = self.find(&id).await?.and_then(|it| it.status().continued_by.clone());
-        }
-        self.status(&id, Duration::ZERO).await
-    }
-
-    /// The earliest of those that can take over from this one.
-    fn heir(&self, refresh: &Refresh) -> Option<Arc<Machine>> {
-        let all = self.unfinished.lock();
-        let heirs = all.values().filter(|it| it.durable.borrow().can_take_over(refresh));
-        heirs.min_by_key(|it| it.durable.borrow().status().submitted_at).cloned()
-    }
-
-    /// After a takeover in between, the heir just takes over again.
-    async fn hand_over(&self, machine: &Machine) -> Result<(), Problem> {
-        let own = machine.durable.borrow().clone();
-        let Some(heir) = self.heir(&own).filter(|_| own.is_standing_by()) else { return Ok(()) };
-        if self.change(&heir, |it| it.take_over(&own)).await? {
-            let heir = heir.durable.borrow().status().run.clone();
-            self.change(machine, |it| it.hand_over(heir)).await?;
-        }
-        Ok(())
     }
 
     fn machine(&self, id: &RunId) -> Option<Arc<Machine>> {

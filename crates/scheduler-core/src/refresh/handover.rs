@@ -1,13 +1,17 @@
 //! A refresh that has only others' runs left to wait for hands its work to an earlier one with the same request.
 //!
 //! So a job that refreshes every minute leaves one refresh behind a rerun of hours, and not hundreds.
+//! Each is still cancelled by itself, and the work stops with the last of them.
 
 use std::collections::BTreeSet;
 
 use rebundle_model::api::refresh::{RefreshStatus, TableRefresh, TableState};
-use rebundle_model::{RunId, TableId};
+use rebundle_model::api::runs::RunState;
+use rebundle_model::state::Change;
+use rebundle_model::{RunId, TableId, UnixMillis};
 
-use super::Refresh;
+use super::{Refresh, keys};
+use crate::stored;
 
 impl Refresh {
     /// The tables in which it has left work until other runs have ended.
@@ -43,6 +47,7 @@ impl Refresh {
         let own = &mut self.question;
         (own.imports, own.served, own.at) = (Vec::new(), Vec::new(), own.at.max(later.question.at));
         self.handovers += 1;
+        self.continues.extend(later.wanted_by().cloned());
         self.has_pinned_again = false;
         for begun in &mut self.runs {
             (begun.round, begun.is_beside) = (None, false);
@@ -64,6 +69,44 @@ impl Refresh {
     /// A plan that was asked for before this changed may rest on older imports than it has promised since.
     pub fn handovers(&self) -> u64 {
         self.handovers
+    }
+
+    /// The refreshes for which it works.
+    pub fn wanted_by(&self) -> impl Iterator<Item = &RunId> {
+        self.withdrawn.is_none().then_some(&self.status.run).into_iter().chain(&self.continues)
+    }
+
+    /// Whether it goes on if the refresh `id` is cancelled.
+    pub fn outlasts(&self, id: &RunId) -> bool {
+        self.is_open() && self.wanted_by().any(|it| it != id)
+    }
+
+    /// It works for the refresh `id` no more, which must be [withdrawn](Self::withdraw) if it outlasts that.
+    pub fn cancel_for(&mut self, id: &RunId) {
+        if self.outlasts(id) {
+            self.continues.remove(id);
+        } else {
+            self.cancel();
+        }
+    }
+
+    /// From now on it is shown as cancelled, with the progress that was `shown` last.
+    pub fn withdraw(&mut self, mut shown: RefreshStatus, now: UnixMillis) {
+        (shown.state, shown.ended_at) = (RunState::Cancelled, Some(now));
+        for table in shown.progress.tables.iter_mut().filter(|it| it.state == TableState::Running) {
+            table.state = TableState::Waiting;
+        }
+        self.withdrawn.get_or_insert(Box::new(shown));
+    }
+
+    pub fn withdrawn(&self) -> Option<&RefreshStatus> {
+        self.withdrawn.as_deref()
+    }
+
+    /// For one that was saved when it handed over.
+    pub fn save_again(&self) -> Change {
+        let [_, ended] = keys(&self.status.run);
+        stored::put(ended, self)
     }
 
     fn is_open(&self) -> bool {

@@ -77,6 +77,12 @@ pub struct Refresh {
     deferred: BTreeSet<TableId>,
     #[serde(default)]
     handovers: u64,
+    /// The later refreshes that have handed over to it, and are not cancelled.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    continues: BTreeSet<RunId>,
+    /// Its last status, if it was cancelled while others still wanted its work.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    withdrawn: Option<Box<RefreshStatus>>,
 }
 
 /// What to do next.
@@ -163,6 +169,8 @@ impl Refresh {
             project,
             deferred,
             handovers,
+            continues: BTreeSet::new(),
+            withdrawn: None,
         }
     }
 

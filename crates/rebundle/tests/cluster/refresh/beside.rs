@@ -3,7 +3,7 @@
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::refresh::{RefreshStatus, StaleRange, TableState};
 use rebundle_model::api::runs::RunState;
-use rebundle_testkit::{Cluster, GATE, Gate};
+use rebundle_testkit::{Cluster, GATE, Gate, eventually};
 use rustix::process::Signal;
 
 use super::{DAILY, append, stale};
@@ -65,6 +65,43 @@ fn new_blocks_get_the_standing_function_at_once_and_the_fix_before_its_run_exits
     assert_eq!((second.state, states(&second)), (RunState::Done, vec![TableState::Fresh; 2]));
     assert_eq!(second.continued_by, Some("first".parse().unwrap()));
     assert_eq!((cluster.numbers("b"), stale(&cluster, "b")), (rows(3300, 1, |_| 3), vec![]));
+}
+
+#[test]
+fn a_cancel_ends_no_other_refresh_and_the_work_stops_with_the_last() {
+    const ALL: [&str; 3] = ["first", "second", "third"];
+    for cancelled in [&["first", "second"][..], &["third", "first", "second"]] {
+        let (cluster, gate) = with_a_rerun(2);
+        let status = |id| cluster.json::<RefreshStatus>(&format!("status {id}"));
+        append(&cluster, "numbers", 2500, 2800);
+        for id in ALL {
+            cluster.ok(&format!("{DAILY} --id {id}"));
+        }
+        eventually("the later ones have handed over", || {
+            let heirs = ["second", "third"].map(|id| status(id).continued_by);
+            if heirs.iter().all(Option::is_some) { Ok(()) } else { Err(heirs) }
+        });
+        for (index, id) in cancelled.iter().enumerate() {
+            cluster.ok(&format!("cancel {id}"));
+            cluster.run(&format!("wait {id}")).exits(1);
+            for other in ALL {
+                let is_cancelled = cancelled[..=index].contains(&other);
+                let due = if is_cancelled { RunState::Cancelled } else { RunState::Running };
+                assert_eq!(status(other).state, due, "{other}, after cancelling {id}");
+            }
+        }
+        let first = status("first");
+        cluster.signal(cluster.active(Role::Scheduler), Signal::KILL);
+        let _open = gate.open();
+        cluster.ok("wait fix");
+        if cancelled.contains(&"third") {
+            assert_eq!(cluster.numbers("b"), rows(2800, 1, |_| 2));
+        } else {
+            cluster.ok("wait third");
+            assert_eq!(cluster.numbers("b"), rows(2800, 1, |_| 3));
+        }
+        assert_eq!((status("first"), status("second").state), (first, RunState::Cancelled));
+    }
 }
 
 #[test]

@@ -1,0 +1,103 @@
+//! Refreshes that share the machine of an earlier one: how they get there, are shown, and are cancelled.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rebundle_model::api::refresh::RefreshStatus;
+use rebundle_model::{Problem, RunId};
+use rebundle_node::now;
+use rebundle_scheduler_core::refresh::{self, Refresh};
+use tokio::sync::watch;
+
+use super::{ENDED_LISTED, Machine, Refreshes};
+
+impl Refreshes {
+    /// Its status, and the changes of the machine that does its work, unless that has gone.
+    pub(super) async fn watch(
+        &self,
+        id: &RunId,
+    ) -> Result<(RefreshStatus, Option<watch::Receiver<Refresh>>), Problem> {
+        let (mut next, mut heirs, mut changes) = (Some(id.clone()), Vec::new(), None);
+        while let Some(id) = next {
+            changes = self.machine(&id).map(|it| it.durable.subscribe());
+            let status = self.get(&id).await?.status().clone();
+            next = status.continued_by.clone();
+            heirs.push(status);
+        }
+        // Last, so that a withdrawal is either seen here or followed by one of those changes.
+        if let Some(status) = self.get(id).await?.withdrawn() {
+            return Ok((status.clone(), None));
+        }
+        let status = heirs.into_iter().rev().reduce(|heir, own| refresh::continued(own, &heir));
+        Ok((status.expect("it was found"), changes))
+    }
+
+    /// Not to be dropped half way. Its work goes on while another refresh wants it.
+    pub async fn cancel(self: Arc<Self>, id: RunId) -> Result<RefreshStatus, Problem> {
+        let turn = self.handing_over.lock().await;
+        let mut working = self.get(&id).await?;
+        while let Some(heir) = working.status().continued_by.clone() {
+            working = self.get(&heir).await?;
+        }
+        if let Some(machine) = self.machine(&working.status().run) {
+            if working.outlasts(&id) {
+                self.withdraw(&id).await?;
+            }
+            self.change(&machine, |it| it.cancel_for(&id)).await?;
+        }
+        drop(turn);
+        self.status(&id, Duration::ZERO).await
+    }
+
+    async fn withdraw(&self, id: &RunId) -> Result<(), Problem> {
+        let shown = self.status(id, Duration::ZERO).await?;
+        if shown.state.has_ended() {
+            return Ok(());
+        } else if let Some(machine) = self.machine(id) {
+            return self.change(&machine, |it| it.withdraw(shown, now().wall)).await;
+        }
+        let mut own = self.get(id).await?;
+        own.withdraw(shown, now().wall);
+        Ok(self.state.commit(vec![own.save_again()]).await?)
+    }
+
+    /// Some of the refreshes that are left to cancel, for each cancelled one that still works.
+    pub(super) fn keeping_cancelled_ones_at_work(&self) -> Vec<RunId> {
+        let mut ids = Vec::new();
+        for machine in self.unfinished.lock().values() {
+            let refresh = machine.durable.borrow();
+            if refresh.withdrawn().is_some() {
+                ids.extend(refresh.wanted_by().take(ENDED_LISTED).cloned());
+            }
+        }
+        ids
+    }
+
+    /// After a takeover in between, the heir just takes over again.
+    pub(super) async fn hand_over(&self, machine: &Machine) -> Result<(), Problem> {
+        if !machine.durable.borrow().is_standing_by() {
+            return Ok(());
+        }
+        let _turn = self.handing_over.lock().await;
+        let own = machine.durable.borrow().clone();
+        let Some(heir) = self.heir(&own).filter(|_| own.is_standing_by()) else { return Ok(()) };
+        if self.change(&heir, |it| it.take_over(&own)).await? {
+            let heir = heir.durable.borrow().status().run.clone();
+            self.change(machine, |it| it.hand_over(heir)).await?;
+        }
+        Ok(())
+    }
+
+    /// The earliest of those that can take over from this one.
+    pub(super) fn heir(&self, refresh: &Refresh) -> Option<Arc<Machine>> {
+        let all = self.unfinished.lock();
+        let heirs = all.values().filter(|it| it.durable.borrow().can_take_over(refresh));
+        heirs.min_by_key(|it| it.durable.borrow().status().submitted_at).cloned()
+    }
+
+    async fn get(&self, id: &RunId) -> Result<Refresh, Problem> {
+        self.find(id)
+            .await?
+            .ok_or_else(|| Problem::not_found(format!("there is no refresh `{id}`")))
+    }
+}
