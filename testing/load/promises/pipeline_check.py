@@ -146,11 +146,6 @@ class PipelineCheck(Check):
 
     # Statuses and exits
 
-    def heir(self, run: str) -> str:
-        """Refreshes that hand over to one are cancelled together."""
-        later = [it["continued_by"] for it in self.seen.get(run, []) if it.get("continued_by")]
-        return self.heir(later[-1]) if later else run
-
     def statuses(self) -> None:
         for run, views in [it for it in self.seen.items() if it[1]]:
             views.sort(key=lambda it: it["t0"])
@@ -163,9 +158,7 @@ class PipelineCheck(Check):
             cancels = [
                 it
                 for it in self.ops["order"]
-                if it["how"] == "cancel"
-                and it["code"] not in (2, 3)
-                and self.heir(it["run"]) == self.heir(run)
+                if it["how"] == "cancel" and it["code"] not in (2, 3) and it["run"] == run
             ]
             for view in views:
                 at, counts = f"{run} at {view['t0']}", view.get("counts")

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::history::History;
-use super::rows::bundles;
 use super::{at, reads};
 use crate::check::{Found, require};
 use crate::pipeline::record::{Act, Call, Row, Table};
@@ -29,11 +28,7 @@ pub fn check(history: &History<'_>, call: &Call, found: &mut Found) {
             .make(&[step], &inputs)
             .into_iter()
             .for_each(|row| *gains.entry(row).or_default() += 1);
-        // A run leaves alone a bundle that was retracted whole.
-        let end = bundles([&inputs[0].to_vec()]);
-        old.iter()
-            .filter(|row| row.bundle() < end)
-            .for_each(|row| *gains.entry(*row).or_default() -= 1);
+        old.iter().for_each(|row| *gains.entry(*row).or_default() -= 1);
         gains.retain(|_, gain| *gain != 0);
         let total = |sign: i64| gains.values().map(|gain| (gain * sign).max(0) as u64).sum();
         let changed = BTreeSet::from_iter(gains.keys().map(Row::bundle)).len();
