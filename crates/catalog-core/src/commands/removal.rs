@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use rebundle_model::catalog_link::Orphaned;
 use rebundle_model::refresh::Removal;
+use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem};
 
 use crate::commands::remake;
@@ -71,7 +72,7 @@ pub(crate) fn asked_by(recipe: &Recipe) -> BundleSet {
     asked.map(|it| recipe.gone.intersection(&it.blocks)).unwrap_or_default()
 }
 
-/// What the `table` would lose with these `bundles`, if it has any of them.
+/// What the `table` would lose with these `bundles`, if any of them has rows.
 pub(crate) fn count(
     records: &dyn Records,
     table: &Table,
@@ -81,8 +82,10 @@ pub(crate) fn count(
         return Ok(None);
     }
     let held = bundles.intersection(&coverage::of(records, table)?.blocks.bundles());
-    let rows = summaries::held(records, table.id, &held)?.iter().map(|it| it.rows).sum();
-    Ok((!held.is_empty()).then(|| Orphaned { bundles: held.len(), rows }))
+    let each = summaries::split_after(records, table.id, &held, TableVersion(0))?;
+    let filled = BundleSet::covering(each.iter().filter(|it| it.rows > 0).map(|it| it.blocks));
+    let rows = each.iter().map(|it| it.rows).sum();
+    Ok((rows > 0).then(|| Orphaned { bundles: filled.len(), rows }))
 }
 
 /// Those of them that its table lacks, and that its undo may have to put back.

@@ -181,8 +181,12 @@ fn a_diff_leaves_out_the_columns_that_only_stamp_the_time() {
 fn a_diff_and_its_run_count_the_bundles_that_a_reorg_has_orphaned() {
     let cluster = with_numbers("", 4);
     cluster.ok("run double.sql --into t");
+    let sparse = "select * from numbers where block_number < 3000";
+    cluster.write("sparse.sql", sparse);
+    cluster.ok("run sparse.sql --into sparse");
     std::fs::create_dir(cluster.path("none")).unwrap();
     cluster.ok("import numbers none --from-block 2000 --replace");
+    assert_eq!(counts(&diff(&cluster, sparse, "sparse")), [0, 10, 1]);
     assert_eq!(counts(&diff(&cluster, DOUBLE, "t --blocks 0:2000")), [0, 0, 0]);
     assert_eq!(counts(&diff(&cluster, DOUBLE, "t --id d")), [0, 20, 2]);
     assert!(cluster.ok("wait d").stdout.contains("2 of 4"));
