@@ -85,7 +85,12 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     tables_revision,
     faults_revision
 ))]
-pub struct Description;
+struct Description;
+
+/// Of the requests that the scheduler forwards here.
+pub fn description() -> utoipa::openapi::OpenApi {
+    <Description as utoipa::OpenApi>::openapi()
+}
 
 pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
     let import = put(import).layer(body_limit("an import", MAX_IMPORT_BYTES));

@@ -40,7 +40,7 @@ use rebundle_model::{Problem, ProblemKind};
 use rebundle_node::http::Catalogs;
 use rebundle_node::{Caller, FairSemaphore, Node, NodeArgs, State};
 
-pub use crate::api::Description;
+pub use crate::api::description;
 use crate::bucket::Bucket;
 use crate::collector::Collector;
 use crate::driver::{Driver, Inbox};

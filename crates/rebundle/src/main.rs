@@ -252,7 +252,8 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Catalog(args) => rebundle_catalog::run(args).await,
         Command::Slot => unreachable!("a slot has a runtime of its own"),
         Command::Scheduler(args) => {
-            rebundle_scheduler::run(args, rebundle_engine::bind_checks).await
+            let catalog_api = rebundle_catalog::description();
+            rebundle_scheduler::run(args, rebundle_engine::bind_checks, catalog_api).await
         }
         Command::Worker(args) => rebundle_worker::run(args).await,
 

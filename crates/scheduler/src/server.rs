@@ -10,6 +10,7 @@ use rebundle_node::http::{Catalogs, Probes};
 use rebundle_node::{Halt, Mirror, Node, NodeArgs, Settings, State, logs, now};
 use rebundle_scheduler_core::{Config, Panicked, Scheduler, stored};
 use rebundle_slot::Launcher;
+use utoipa::openapi::OpenApi;
 
 use crate::api::{self, App, Health};
 use crate::driver::Core;
@@ -38,7 +39,10 @@ pub struct Args {
 pub type BindChecks = fn(&mut [String], &mut Function) -> Result<(), Problem>;
 
 /// Returns only with the reason that the term ended. A new process starts again as a standby.
-pub async fn run(args: Args, bind_checks: BindChecks) -> anyhow::Result<()> {
+///
+/// `catalog_api` describes the requests that are forwarded. It is passed in, so that this crate is built
+/// without the catalog's server.
+pub async fn run(args: Args, bind_checks: BindChecks, catalog_api: OpenApi) -> anyhow::Result<()> {
     let settings = args.node.load()?;
     logs::init(&settings.log);
     let node = Node::start(Role::Scheduler, settings).await?;
@@ -87,7 +91,7 @@ pub async fn run(args: Args, bind_checks: BindChecks) -> anyhow::Result<()> {
         url: node.url().into(),
         schedulers: node.settings().schedulers.clone(),
     });
-    let users = api::router(app, Health::new(probes, Some(core.clone())));
+    let users = api::router(app, Health::new(probes, Some(core.clone())), catalog_api);
     node.activate(users.merge(links::worker_routes(core.clone())).merge(web::routes()));
 
     Err(tokio::select! {

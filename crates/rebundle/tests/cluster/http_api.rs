@@ -260,6 +260,18 @@ fn fits(value: &Value, schema: &Value, api: &Value) -> bool {
 }
 
 #[test]
+fn the_description_defines_every_schema_that_it_refers_to() {
+    let json = get(&Cluster::start(""), "/api/v1/openapi.json");
+    let api: Value = serde_json::from_str(&json).unwrap();
+    let references: Vec<_> = json.split("#/components/schemas/").skip(1).collect();
+    assert!(references.len() > 20);
+    for reference in references {
+        let (name, _) = reference.split_once('"').unwrap();
+        assert!(api["components"]["schemas"][name].is_object(), "{name} is not defined");
+    }
+}
+
+#[test]
 fn replies_fit_their_description() {
     let cluster = crate::with_numbers("", 1);
     cluster.ok("run double.sql --into t --id r");
