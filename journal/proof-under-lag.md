@@ -35,7 +35,7 @@ are the rule now, and their tests went.
 
 ## Counts were a guess too
 
-At first workers compared only each block's count. A second reader tried to lose keys on the real programs, and found four ways. Each has a test at the end of `stages/lag.rs`.
+At first workers compared only each block's count. A second reader tried to lose keys on the real programs, and found four ways. Each has a test under `stages/lag/`.
 
 | How keys were lost | The rule now |
 |---|---|
