@@ -53,3 +53,32 @@ fn a_browser_follows_an_apply_and_a_stage_through_their_graphs() {
     browser.click("#node-c a[href='#/tables/c']");
     until_it_has(&browser, ".title", "fresh");
 }
+
+#[test]
+fn a_browser_shows_all_of_each_cards_text() {
+    let cluster = with_numbers("", 1);
+    std::fs::create_dir(cluster.path("p")).unwrap();
+    let long = "uniswap_v3_ethereum_nonfungible_position_manager_evt_liquidity";
+    let models = |columns: &str| {
+        for name in ["a", long, "z"] {
+            let sql = format!("select block_number, n{columns} from numbers");
+            cluster.write(&format!("p/{name}.sql"), sql);
+        }
+    };
+    models("");
+    cluster.ok("apply p");
+    models(&(0..12).map(|it| format!(", n as another_column_{it}")).collect::<String>());
+    cluster.ok("apply p --stage pr --diff");
+    let browser = signed_in(&cluster);
+    browser.click("a[href='#/stages']");
+    browser.click("a[href='#/stages/pr']");
+    until_it_has(&browser, "#node-z", "+another_column_11");
+    let clipped = "[...document.querySelectorAll('.node, .node .line')]
+        .filter((it) => it.scrollWidth > it.clientWidth || it.scrollHeight > it.clientHeight)
+        .map((it) => it.textContent)";
+    assert_eq!(browser.evaluate(clipped), json!([]));
+    let gaps = "[...document.querySelectorAll('.node.done')]
+        .sort((a, b) => a.offsetTop - b.offsetTop)
+        .map((it, at, all) => at == 0 || it.offsetTop > all[at - 1].offsetTop + all[at - 1].offsetHeight)";
+    assert_eq!(browser.evaluate(gaps), json!([true, true, true]));
+}
