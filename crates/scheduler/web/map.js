@@ -80,14 +80,14 @@ function bundleUnder({ offsetX, offsetY }, { cell, side, columns, corner }, stre
 }
 
 // `stretches` are consecutive bundles in one state. `choose` hears of a click or a key that picks one.
-export function bundleMap(stretches, chosen, choose) {
+export function bundleMap(stretches, chosen, choose, nameOf) {
   const grid = gridFor(stretches);
   const drawOn = (canvas) => {
     let { ringed, chosenPlace } = paint(canvas, grid, stretches, chosen);
     const under = (event) => bundleUnder(event, grid, stretches, ringed);
     canvas.onmousemove = (event) => {
       const bundle = under(event);
-      canvas.title = bundle ? `${bundle.block}: ${bundle.state}` : "";
+      canvas.title = bundle ? `${bundle.block}: ${nameOf(bundle.state)}` : "";
     };
     canvas.onclick = (event) => {
       if (under(event)) choose(under(event).block);

@@ -64,9 +64,13 @@ export function rowChange({ state, undoing, restores, repairs, rows, rows_before
   return `${before}, ${number(rows)} ${counts.committed === counts.total ? "after" : "committed"}`;
 }
 
-export function bar({ counts, undone }) {
+// A diff commits nothing.
+export const nameOf = (run, state) => (state === "committed" && run.added != null ? "compared" : state);
+
+export function bar(run) {
+  const { counts, undone } = run;
   const part = (state) => {
-    const span = h("span", { className: undone && state === "committed" ? "undone" : state, title: `${number(counts[state])} ${state}` });
+    const span = h("span", { className: undone && state === "committed" ? "undone" : state, title: `${number(counts[state])} ${nameOf(run, state)}` });
     span.style.flexGrow = counts[state];
     return span;
   };

@@ -7,7 +7,7 @@ import { badge, facts, faint, h, link, plain, prose, table } from "./dom.js";
 import { addFates } from "./fates.js";
 import { blocks, bundleOf, counted, duration, number, size, time } from "./format.js";
 import { bundleMap } from "./map.js";
-import { STATES, attention, bar, elapsed, hasEnded, hasStopped, isUnstoppable, left, onSilentWorkers, rate, rowChange, settled, stageOf, stateOf, waiting } from "./progress.js";
+import { STATES, attention, bar, elapsed, hasEnded, hasStopped, isUnstoppable, left, nameOf, onSilentWorkers, rate, rowChange, settled, stageOf, stateOf, waiting } from "./progress.js";
 
 const LINKS_SHOWN = 20;
 // The list is fetched every second, so it must not grow with the cluster's history.
@@ -47,14 +47,14 @@ function bundleLinks(id, ranges) {
 
 const failure = ({ cause, detail }) => [h("strong", {}, prose(cause)), detail && h("pre", {}, plain(detail))];
 
-function bundlePanel(bundle) {
+function bundlePanel(run, bundle) {
   if (bundle.refusal) return h("p", { id: "bundle", role: "alert" }, prose(bundle.refusal));
   return h(
     "section",
     { className: "panel", id: "bundle", ariaLive: "polite" },
     h("h2", {}, `Bundle at block ${bundle.first_block}`),
     facts({
-      State: badge(bundle.state),
+      State: badge(bundle.state, nameOf(run, bundle.state)),
       Job: h("code", {}, bundle.job),
       Attempts: number(bundle.attempts),
       "Commits sent": number(bundle.commits_sent),
@@ -150,10 +150,10 @@ export async function runView(id, block, viewer) {
     run.errors.length > 0 && section("errors", "Errors", run.errors.map(errorPanel)),
     hasStopped(run) && advice(known),
     section("bundles", "Bundles", [
-      h("div", { className: "legend" }, STATES.map((state) => badge(state, `${number(run.counts[state])} ${state}`))),
-      bundleMap(stretches, bundle?.first_block, choose),
+      h("div", { className: "legend" }, STATES.map((state) => badge(state, `${number(run.counts[state])} ${nameOf(run, state)}`))),
+      bundleMap(stretches, bundle?.first_block, choose, (state) => nameOf(run, state)),
       h("p", {}, seek, faint("Or click a bundle, or use the arrow keys on the map.")),
-      bundle ? bundlePanel(bundle) : null,
+      bundle ? bundlePanel(run, bundle) : null,
     ]),
     unresolved.length > 0 && section("unresolved", "Unresolved", bundleLinks(id, unresolved)),
     logs.entries.length > 0 && section("printed", "Printed", printed(logs)),

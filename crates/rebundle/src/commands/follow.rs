@@ -8,7 +8,7 @@ use rebundle_client::{Client, Error, Patience};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::BundleState::{Committed, Failed, Superseded};
 use rebundle_model::api::runs::{
-    Counts, RunState, RunStatus, StageProgress, StatusQuery, WaitingFor,
+    BundleState, Counts, RunState, RunStatus, StageProgress, StatusQuery, WaitingFor,
 };
 use rebundle_model::api::undo::Undone;
 use rebundle_model::job::{APPLIED_BY_A_TWIN, OF_AN_EARLIER_RELEASE};
@@ -259,14 +259,19 @@ pub fn describe_progress(status: &RunStatus) -> String {
 }
 
 /// The counts that are not zero: "40 committed, 2 failed".
-pub fn describe_counts(counts: &Counts) -> String {
-    let mut present = counts.by_state().to_vec();
+/// A diff commits nothing.
+pub fn name_of(run: &RunStatus, state: BundleState) -> String {
+    if state == Committed && run.diff.is_some() { "compared".into() } else { state.to_string() }
+}
+
+pub fn describe_counts(status: &RunStatus) -> String {
+    let mut present = status.counts.by_state().to_vec();
     present.retain(|(_, count)| *count > 0);
     // Outcomes come first.
     present.sort_by_key(|(state, _)| !matches!(state, Committed | Superseded | Failed));
     let name = |state| match state {
         Superseded => "superseded by a newer run".to_owned(),
-        state => state.to_string(),
+        state => name_of(status, state),
     };
     let parts =
         present.into_iter().map(|(state, count)| format!("{} {}", number(count), name(state)));
@@ -336,7 +341,7 @@ fn conclude(status: &RunStatus) -> Result<(), Exit> {
         );
         return Err(Exit::new(Code::Failed, message, hint));
     }
-    let counts = format!("{}, {}", describe_counts(&status.counts), describe_rows(status));
+    let counts = format!("{}, {}", describe_counts(status), describe_rows(status));
     let (ending, otherwise) = match status.state {
         RunState::Done => {
             let took = status.ended_at.unwrap_or(status.submitted_at) - status.submitted_at;

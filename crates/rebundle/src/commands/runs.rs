@@ -131,10 +131,12 @@ pub async fn cancel(global: &Global, run: &RunId) -> anyhow::Result<()> {
         let Cancelled::Run(status) = cancelled else {
             return format!("Run {run} had not been accepted, and its submit is withdrawn");
         };
-        if status.state == RunState::Done {
+        if status.state == RunState::Done && status.diff.is_some() {
+            format!("Diff {run} is done already, and has changed nothing")
+        } else if status.state == RunState::Done {
             format!("Run {run} is done already; `rebundle rollback {run}` undoes it")
         } else if status.state.has_ended() {
-            format!("Run {run} is {}: {}", status.state, describe_counts(&status.counts))
+            format!("Run {run} is {}: {}", status.state, describe_counts(status))
         } else {
             format!("Run {run} starts no more work, and ends once its commits are settled")
         }
@@ -158,20 +160,27 @@ pub async fn close(global: &Global, run: &RunId) -> anyhow::Result<()> {
     let status = (global.client()?.close(run).await)
         .map_err(|error| Exit::asking(error, &format!("rebundle close {run}")))?;
     global.show(&status, |status| {
-        format!("Run {run} is closed, and holds no table: {}", describe_counts(&status.counts))
+        format!("Run {run} is closed, and holds no table: {}", describe_counts(status))
     })
 }
 
 pub async fn list(global: &Global, all: bool) -> anyhow::Result<()> {
     let row = |Shown { status, undone, .. }: &Shown| {
         let Counts { total, committed, superseded, .. } = status.counts;
+        let (table, rows) = match &status.diff {
+            Some(diff) => (
+                format!("diff of {}", status.table),
+                format!("+{} -{}", number(diff.added), number(diff.removed)),
+            ),
+            None => (status.table.to_string(), number(status.rows)),
+        };
         [
             status.run.to_string(),
             undone.as_ref().map_or(status.state.to_string(), |_| "undone".into()),
-            status.table.to_string(),
+            table,
             status.user.to_string(),
             format!("{}/{}", number(committed + superseded), number(total)),
-            number(status.rows),
+            rows,
             output::local_time(status.submitted_at),
         ]
     };
@@ -224,11 +233,14 @@ pub async fn job(global: &Global, job: &JobId) -> anyhow::Result<()> {
 
 fn describe(Shown { status, undone, .. }: &Shown) -> String {
     let time = |ms| output::duration(Duration::from_millis(ms));
-    let work = status.work;
+    let (work, is_diff) = (status.work, status.diff.is_some());
     let mut facts = vec![
         ("run", status.run.to_string()),
         ("state", status.state.to_string()),
-        ("table", status.table.to_string()),
+        match is_diff {
+            true => ("diff of", format!("{}, which it does not change", status.table)),
+            false => ("table", status.table.to_string()),
+        },
         ("user", status.user.to_string()),
         ("function", status.digest.clone()),
         ("submitted", output::local_time(status.submitted_at)),
@@ -236,16 +248,17 @@ fn describe(Shown { status, undone, .. }: &Shown) -> String {
             Some(ended_at) => ("took", output::duration(ended_at - status.submitted_at)),
             None => ("progress", describe_progress(status)),
         },
-        (
-            "bundles",
-            format!("{}: {}", number(status.counts.total), describe_counts(&status.counts)),
-        ),
-        ("rows", number(status.rows)),
-        ("rows before", or_dash(status.rows_before.map(number))),
+        ("bundles", format!("{}: {}", number(status.counts.total), describe_counts(status))),
+    ];
+    if !is_diff {
+        facts.push(("rows", number(status.rows)));
+        facts.push(("rows before", or_dash(status.rows_before.map(number))));
+    }
+    facts.extend([
         ("slot time", format!("{}, of which {} redone", time(work.slot_ms), time(work.redone_ms))),
         ("read", output::size(work.bytes_read)),
         ("written", output::size(work.bytes_written)),
-    ];
+    ]);
     if let Some(undone) = undone {
         facts.insert(2, ("undone", undone.reason.clone()));
     }
@@ -264,15 +277,15 @@ fn describe(Shown { status, undone, .. }: &Shown) -> String {
     }
     if let Some(bundles) = &status.bundles {
         let heading = ["FIRST BLOCK", "STATE", "JOB", "ATTEMPTS", "ROWS", "REPLACED BY"];
-        sections.push(output::table(heading, bundles.iter().map(bundle_row)));
+        sections.push(output::table(heading, bundles.iter().map(|it| bundle_row(status, it))));
     }
     sections.join("\n\n")
 }
 
-fn bundle_row(bundle: &BundleStatus) -> [String; 6] {
+fn bundle_row(run: &RunStatus, bundle: &BundleStatus) -> [String; 6] {
     [
         bundle.first_block.to_string(),
-        bundle.state.to_string(),
+        follow::name_of(run, bundle.state),
         bundle.job.to_string(),
         bundle.attempts.to_string(),
         or_dash(bundle.rows.map(number)),

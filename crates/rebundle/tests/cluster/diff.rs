@@ -71,6 +71,28 @@ fn a_diff_counts_and_samples_rows_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn no_diff_is_shown_as_a_write() {
+    let cluster = with_numbers("", 2);
+    std::fs::create_dir(cluster.path("p")).unwrap();
+    cluster.write("p/t.sql", DOUBLE);
+    cluster.ok("apply p");
+    cluster.ok("run triple.sql --into t --diff");
+    cluster.write("p/t.sql", "select block_number, n * 3 as n from numbers");
+    cluster.ok("apply p --stage pr --diff");
+    let list = cluster.ok("runs").stdout;
+    let diffs = Vec::from_iter(list.lines().filter(|it| it.contains(" diff of t ")));
+    assert_eq!(diffs.len(), 2, "{list}");
+    for line in diffs {
+        assert!(line.contains(" +19 -19 "), "{list}");
+        let run = line.split(' ').next().unwrap();
+        let shown = cluster.ok(&format!("status {run} --bundles")).stdout;
+        assert!(shown.contains("t, which it does not change"), "{shown}");
+        assert!(shown.contains("2 compared") && !shown.contains("committed"), "{shown}");
+        assert!(!cluster.ok(&format!("cancel {run}")).stdout.contains("rollback"));
+    }
+}
+
+#[test]
 fn a_diff_reports_the_checks_that_would_fail_and_adds_none() {
     let cluster = with_numbers("", 3);
     cluster.ok("run double.sql --into t --unique block_number");

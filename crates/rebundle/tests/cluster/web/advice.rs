@@ -150,6 +150,7 @@ fn a_browser_shows_the_check_that_a_diff_would_fail() {
     browser.until_it_shows("would fail a check");
     browser.until_it_shows("n < 0");
     browser.until_it_shows("would add 19 rows, and remove 19");
+    browser.until_it_shows("2 compared");
 }
 
 #[test]
