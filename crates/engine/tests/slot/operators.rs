@@ -110,6 +110,20 @@ fn aggregates_with_an_order() {
     assert_as_datafusion(30_000, 512 << 20, grouped.chain([latest.into()]));
 }
 
+#[test]
+fn aggregates_whose_order_follows_from_the_keys() {
+    let orders = ["1 + 1", "block_number::BIGINT", "id"];
+    let keys = ["n", "abs(n)"];
+    let texts = iproduct!(orders.into_iter().array_combinations(), keys).map(|([a, b], key)| {
+        format!(
+            "SELECT block_number, array_agg({a} ORDER BY {a} DESC NULLS LAST) AS a, \
+             array_agg({b} ORDER BY {b} DESC NULLS LAST) AS b \
+             FROM logs, (VALUES (1), (2)) v(x) GROUP BY 1, {key} ORDER BY 1, {key}"
+        )
+    });
+    assert_as_datafusion(500, 512 << 20, texts);
+}
+
 fn sorts(keys: &[&str]) -> Vec<String> {
     let text = |keys| format!("SELECT block_number, id, data FROM {INPUT} ORDER BY {keys}");
     keys.iter().map(text).collect()

@@ -16,6 +16,7 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{LexOrdering, PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::sanity_checker::check_input_requirements;
 use datafusion::physical_plan::aggregates::order::GroupClusteringMode;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
@@ -162,7 +163,10 @@ fn over_sort(
     let is_served = functions.iter().zip(rewritten.aggr_expr()).all(|(old, new)| {
         old.order_bys() == new.order_bys() || old.order_sensitivity().is_beneficial()
     });
-    Ok((never_spills && is_served).then(|| Arc::new(rewritten) as _))
+    // Over this sort it may ask for another order, as when one function's follows from the keys.
+    let rewritten: Arc<dyn ExecutionPlan> = Arc::new(rewritten);
+    Ok((never_spills && is_served && check_input_requirements(&rewritten).is_ok())
+        .then_some(rewritten))
 }
 
 /// A function that has been reversed, as `first_value` into `last_value`, would give another name.
