@@ -19,10 +19,10 @@ use crate::value::{Owned, Value};
 
 pub struct Reader {
     nulls: Option<NullBuffer>,
-    values: Values,
+    pub values: Values,
 }
 
-enum Values {
+pub enum Values {
     Booleans(BooleanArray),
     Integers(Int64Array),
     Decimals(Decimal128Array),
@@ -33,7 +33,7 @@ enum Values {
     Rows(Vec<Reader>),
 }
 
-fn cast(column: &dyn Array, to: &DataType) -> Result<ArrayRef> {
+pub fn cast(column: &dyn Array, to: &DataType) -> Result<ArrayRef> {
     Ok(cast_with_options(column, to, &CastOptions { safe: false, ..Default::default() })?)
 }
 

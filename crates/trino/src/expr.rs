@@ -3,9 +3,9 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::array::Array;
 use arrow::datatypes::DataType;
 
+use crate::shortcuts::Shortcut;
 use crate::types::Type;
 use crate::value::{Outcome, Owned, Value, or_null};
 
@@ -76,8 +76,7 @@ pub struct Operation {
     pub takes_stored: bool,
     /// Whether ordinary values make it fail, so that a query would test them first.
     pub is_partial: bool,
-    /// Whether it leaves each value of this column, its only argument, as it is.
-    pub keeps: Option<fn(&dyn Array) -> bool>,
+    pub shortcut: Option<Shortcut>,
 }
 
 impl Operation {
@@ -101,7 +100,7 @@ impl Operation {
             native: None,
             takes_stored: false,
             is_partial: false,
-            keeps: None,
+            shortcut: None,
         }
     }
 
@@ -121,8 +120,8 @@ impl Operation {
         Self { is_partial, ..self }
     }
 
-    pub fn keeping(self, keeps: fn(&dyn Array) -> bool) -> Self {
-        Self { keeps: Some(keeps), ..self }
+    pub fn shortcut(self, shortcut: impl Into<Option<Shortcut>>) -> Self {
+        Self { shortcut: shortcut.into(), ..self }
     }
 
     pub fn call(self, arguments: impl Into<Arc<[Expr]>>, ty: Type) -> Expr {

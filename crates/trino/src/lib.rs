@@ -13,6 +13,7 @@ mod expr;
 mod functions;
 mod parse;
 mod program;
+mod shortcuts;
 mod types;
 mod value;
 

@@ -1,7 +1,7 @@
-//! An expression that the default dialect cannot state, as a function that computes it row by row.
+//! An expression that the default dialect cannot state, as a function that computes it row by row, unless
+//! it has a [shortcut](shortcuts).
 
 use std::hash::{Hash, Hasher};
-use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
@@ -15,6 +15,7 @@ use sha2::{Digest, Sha256};
 
 use crate::columns::{Reader, write};
 use crate::expr::{Expr, Form, Node, Operation};
+use crate::shortcuts;
 use crate::types::{Type, field_name};
 use crate::value::{Failure, Outcome, Value, or_null};
 
@@ -48,14 +49,11 @@ impl Program {
     }
 
     fn compute(&self, inputs: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
-        let call = self.only_call();
-        if let (Some((operation, [Expr { node: Node::Input(_), .. }], _)), [input]) = (call, inputs)
-            && operation.keeps.is_some_and(|keeps| keeps(input))
-        {
-            return Ok(Arc::clone(input));
+        if let Some(column) = shortcuts::take(&self.body, inputs, rows, false) {
+            return Ok(column);
         }
         let readers = inputs.iter().map(|it| Reader::new(it)).collect::<Result<Vec<_>>>()?;
-        let Some((operation, operands, is_tried)) = call else {
+        let Some((operation, operands, is_tried)) = self.only_call() else {
             let (mut inputs, mut variables) = (Vec::new(), Vec::new());
             return self.column(rows, |row| {
                 inputs.clear();

@@ -1,16 +1,20 @@
 //! Functions of bytes. Those named `varbinary_...` are Dune's, and follow its documentation.
 
-use arrow::array::{Array, AsArray};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, BinaryViewBuilder};
 use base64::Engine;
-use base64::engine::general_purpose::{STANDARD, STANDARD_PAD_INDIFFERENT};
+use base64::engine::general_purpose::{GeneralPurpose, PAD_INDIFFERENT, STANDARD};
 use num_bigint::BigUint;
 use sha2::Digest;
 
-use super::exact::{WORD, in_type, out_of_range, padded};
+use super::exact::{WORD, in_type, out_of_range, padded, word};
 use super::text::{check_length, native_substr, pad, window};
 use super::{Overload, fitted};
 use crate::Result;
+use crate::columns::{Reader, Values};
 use crate::expr::{Expr, Operation};
+use crate::shortcuts::{Call, Operand, Shortcut};
 use crate::types::{BIGINT, INTEGER, Type};
 use crate::value::{Failure, Outcome, Value, fail, ok};
 
@@ -22,6 +26,10 @@ pub const OLD_NAMES: &str = "\
     bytearray_concat bytearray_length bytearray_ltrim bytearray_position bytearray_replace
     bytearray_reverse bytearray_rtrim bytearray_starts_with bytearray_substring bytearray_to_bigint
     bytearray_to_decimal bytearray_to_int256 bytearray_to_integer bytearray_to_uint256";
+const JAVAS_BASE64: GeneralPurpose = GeneralPurpose::new(
+    &base64::alphabet::STANDARD,
+    PAD_INDIFFERENT.with_decode_allow_trailing_bits(true),
+);
 const BASE58: &[u8] = b"123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz";
 /// The work grows with its square.
 const MAX_BASE58: usize = 64 << 10;
@@ -36,9 +44,12 @@ pub const OVERLOADS: &[Overload] = &[
     ("from_utf8", "varbinary -> varchar", |it| ok(&*String::from_utf8_lossy(it[0].bytes()))),
     ("to_base64", "varbinary -> varchar", |it| ok(STANDARD.encode(it[0].bytes()))),
     ("from_base64", "varchar -> varbinary!", |it| {
-        let unknown =
-            |_| Failure::Unsupported(format!("'{:.100}' is not plain base 64", it[0].text()));
-        ok(STANDARD_PAD_INDIFFERENT.decode(it[0].text()).map_err(unknown)?)
+        let text = it[0].text();
+        let is_padded_right = !text.ends_with('=') || text.len().is_multiple_of(4);
+        match JAVAS_BASE64.decode(text) {
+            Ok(bytes) if is_padded_right => ok(bytes),
+            _ => fail(format!("'{text:.100}' is not base 64")),
+        }
     }),
     ("to_base58 tobase58", "varbinary -> varchar", |it| to_base58(it[0].bytes())),
     ("from_base58 frombase58", "varchar -> varbinary!", |it| from_base58(it[0].text())),
@@ -123,7 +134,7 @@ pub fn call(name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
             let ty = Type::Word { signed: name.ends_with("_int256") };
             let gives = ty.clone();
             let operation = Operation::new(name, move |it| number(it[0].bytes(), &ty));
-            (operation.partial(true).keeping(are_words), all, gives)
+            (operation.partial(true).shortcut(Arc::new(words) as Shortcut), all, gives)
         }
         _ => return Ok(None),
     };
@@ -148,12 +159,21 @@ pub fn number(bytes: &[u8], ty: &Type) -> Outcome {
     in_type(number, ty).map_or_else(|| out_of_range(number, ty), Ok)
 }
 
-fn are_words(column: &dyn Array) -> bool {
-    let is_word = |bytes: &[u8]| bytes.len() == WORD;
-    match column.as_binary_view_opt() {
-        Some(views) => views.iter().flatten().all(is_word),
-        None => column.as_binary_opt::<i32>().is_some_and(|it| it.iter().flatten().all(is_word)),
+/// Values that are words already are not copied.
+fn words(call: &Call) -> Option<ArrayRef> {
+    let [Operand::Column(column)] = call.operands else { return None };
+    let Values::Bytes(bytes) = Reader::new(column).ok()?.values else { return None };
+    if bytes.iter().flatten().all(|it| it.len() == WORD) {
+        return Some(Arc::clone(column));
     }
+    let mut words = BinaryViewBuilder::with_capacity(bytes.len());
+    for value in &bytes {
+        match value.map(|it| word(it, 0)) {
+            Some(None) if !call.is_tried => return None,
+            word => words.append_option(word.flatten()),
+        }
+    }
+    Some(Arc::new(words.finish()))
 }
 
 fn exactly<'a>(bytes: &'a Value, width: usize) -> Outcome<&'a [u8]> {

@@ -2,12 +2,13 @@
 
 use itertools::Itertools;
 
-use super::exact::{Exact, in_type, integer, out_of_range, rescaled, short};
-use super::{json_casts, maps, time_text, times};
+use super::exact::{Exact, in_type, integer, narrowed, out_of_range, rescaled, short, within};
+use super::{json_casts, maps, number_text, time_text, times};
 use crate::emit::integer_name;
 use crate::expr::{Expr, Node, Operation};
+use crate::shortcuts::{Miss, Shortcut, map, tried};
 use crate::types::Type;
-use crate::value::{Failure, Outcome, Owned, Value, fail, ok, or_null};
+use crate::value::{Outcome, Owned, Value, fail, ok, or_null};
 use crate::{Result, invalid, unsupported};
 
 /// `what` names the place that needs one type.
@@ -64,13 +65,45 @@ fn converted(value: Expr, to: &Type, is_try: bool) -> Expr {
         (Word { signed }, Varchar(None)) => (Some(format!("{}_to_text($1)", word(signed))), true),
         _ => (None, from.converts_to(to) || *to == Varchar(None) && from != Json),
     };
+    let shortcut = shortcut(&from, to).map(|it| if is_try { tried(it) } else { it });
     let (name, to) = (format!("{}cast to {to}", if is_try { "try " } else { "" }), to.clone());
     let kernel = move |it: &[Value]| {
         let outcome = convert(&it[0], &from, &to);
         if is_try { or_null(outcome) } else { outcome }
     };
     let operation = Operation::new(&name, kernel).native(native.filter(|_| is_total || !is_try));
-    operation.on_stored().partial(!is_total && !is_try).call([value], gives)
+    operation.shortcut(shortcut).on_stored().partial(!is_total && !is_try).call([value], gives)
+}
+
+fn shortcut(from: &Type, to: &Type) -> Option<Shortcut> {
+    use Type::*;
+    Some(match (from.clone(), to.clone()) {
+        (Integer(_), Integer(bits)) => map(move |it| narrowed(it, bits).ok_or(Miss::Fails)),
+        (Integer(_), Double) => map(|it: i64| Ok(it as f64)),
+        (Decimal(most, scale), Double) => {
+            map(move |it| as_double(it, most, scale).ok_or(Miss::Unknown))
+        }
+        (Integer(_) | Decimal(..), Decimal(most, scale)) => {
+            let own = from.as_decimal().filter(|it| it.1 <= scale)?.1;
+            map(move |it| {
+                rescaled((it, own), scale).and_then(|it| within(it, most)).ok_or(Miss::Fails)
+            })
+        }
+        _ => return None,
+    })
+}
+
+/// Trino divides a decimal of up to 18 digits, and gives the nearest double for a longer one. One division
+/// gives that too, if doubles hold both of its sides.
+#[inline]
+fn as_double(digits: i128, most: u8, scale: u8) -> Option<f64> {
+    match scale {
+        0 => Some(digits as f64),
+        ..=18 if most <= 18 || digits.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS => {
+            Some(digits as i64 as f64 / 10_i64.pow(scale.into()) as f64)
+        }
+        _ => None,
+    }
 }
 
 fn can_cast(from: &Type, to: &Type) -> bool {
@@ -114,13 +147,14 @@ pub fn convert(value: &Value, from: &Type, to: &Type) -> Outcome {
         (Integer(_), Integer(bits)) => integer(value.int().into(), *bits),
         (Integer(_), Double) => ok(value.int() as f64),
         (Integer(_), Real) => ok(f64::from(value.int() as f32)),
-        (Decimal(..=18, scale), Double) => {
-            ok(value.decimal() as f64 / 10_i64.pow((*scale).into()) as f64)
+        (Decimal(most, scale), Double)
+            if let Some(it) = as_double(value.decimal(), *most, *scale) =>
+        {
+            ok(it)
         }
         (Decimal(..=18, scale), Real) => {
             ok(f64::from(value.decimal() as f32 / 10_i64.pow((*scale).into()) as f32))
         }
-        (Decimal(_, 0), Double) => ok(value.decimal() as f64),
         (Integer(_) | Decimal(..), Decimal(_, scale))
             if let Some(digits) = short(value, from).and_then(|it| rescaled(it, *scale))
                 && let Some(decimal) = in_type(digits, to) =>
@@ -183,11 +217,6 @@ pub fn print(value: &Value, ty: &Type) -> Outcome<String> {
     })
 }
 
-/// What Java takes off text before it reads a number.
-fn without_blanks(text: &str) -> &str {
-    text.trim_matches(|it| it <= ' ')
-}
-
 pub fn parse(text: &str, to: &Type) -> Outcome {
     let value = match to {
         Type::Varchar(length) => {
@@ -201,30 +230,7 @@ pub fn parse(text: &str, to: &Type) -> Outcome {
             _ => None,
         },
         Type::Date | Type::Timestamp { .. } => time_text::parse(text, to)?,
-        _ if text.chars().any(|it| !it.is_ascii() && it.is_numeric()) => {
-            return Err(Failure::Unsupported(format!(
-                "'{text:.100}' has digits of another script"
-            )));
-        }
-        Type::Integer(bits) => text.parse().ok().and_then(|it| integer(it, *bits).ok()),
-        Type::Real | Type::Double => parse_double(without_blanks(text), to)?,
-        Type::Word { .. } if text.contains(['.', 'e', 'E']) => None,
-        _ => Exact::parse(text).and_then(|it| it.to(to).ok()),
+        _ => number_text::parse(text, to)?,
     };
     value.map_or_else(|| fail(format!("'{text:.100}' cannot be cast to {to}")), Ok)
-}
-
-fn parse_double(text: &str, ty: &Type) -> Outcome<Option<Owned>> {
-    let unsigned = text.strip_prefix(['+', '-']).unwrap_or(text);
-    if unsigned.starts_with("0x") && unsigned.contains(['p', 'P']) {
-        return Err(Failure::Unsupported(format!("'{text:.100}' may be a double in hex")));
-    }
-    let number = match unsigned {
-        "NaN" | "Infinity" => text,
-        _ if unsigned.starts_with(char::is_alphabetic) => return Ok(None),
-        _ => text.strip_suffix(['d', 'D', 'f', 'F']).unwrap_or(text),
-    };
-    let value =
-        if *ty == Type::Real { number.parse::<f32>().map(f64::from) } else { number.parse() };
-    Ok(value.ok().map(Value::Double))
 }

@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 
 use super::casts::unify;
 use crate::expr::{Expr, Form, Node, Operation};
+use crate::shortcuts::{Miss, Number, Shortcut, fold};
 use crate::types::{Type, VARCHAR};
 use crate::value::{Outcome, Value, ok};
 use crate::{Result, unsupported};
@@ -117,13 +118,28 @@ pub fn extreme(values: &[Value], ty: &Type, wanted: Ordering) -> Outcome {
     ok(best.map(Value::owned))
 }
 
+/// Leaves NaN to [`extreme`].
+fn pick<A: Number>(wanted: Ordering) -> Shortcut {
+    fold(move |best: A, next| match next.partial_cmp(&best) {
+        Some(order) => Ok(if order == wanted { next } else { best }),
+        None => Err(Miss::Unknown),
+    })
+}
+
 pub fn call(name: &str, arguments: &[Expr]) -> Result<Option<Expr>> {
     Ok(Some(match (name, arguments) {
         ("greatest" | "least", [_, ..]) => {
             let (values, ty) = comparable(arguments.to_vec(), &format!("`{name}`"), true)?;
             let wanted = if name == "least" { Ordering::Less } else { Ordering::Greater };
             let gives = ty.clone();
-            Operation::new(name, move |it| extreme(it, &ty, wanted)).call(values, gives)
+            let shortcut = match ty {
+                Type::Integer(_) | Type::Date | Type::Timestamp { .. } => Some(pick::<i64>(wanted)),
+                Type::Decimal(..) => Some(pick::<i128>(wanted)),
+                Type::Double => Some(pick::<f64>(wanted)),
+                _ => None,
+            };
+            let operation = Operation::new(name, move |it| extreme(it, &ty, wanted));
+            operation.shortcut(shortcut).call(values, gives)
         }
         ("nullif", [value, other]) => {
             let is_equal = compare("=", value.clone(), other.clone())?;

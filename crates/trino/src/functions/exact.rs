@@ -3,8 +3,9 @@
 use num_bigint::{BigInt, Sign};
 use num_traits::{Signed, ToPrimitive, Zero};
 
+use crate::shortcuts::Number;
 use crate::types::{MAX_DIGITS, Type};
-use crate::value::{Outcome, Owned, Value, fail};
+use crate::value::{Outcome, Owned, Value, fail, ok};
 
 pub const WORD: usize = 32;
 /// No type has a number with a longer exponent, other than zero.
@@ -41,38 +42,41 @@ pub fn out_of_range<T>(value: impl std::fmt::Display, ty: &Type) -> Outcome<T> {
 }
 
 /// If it fits an integer of so many `bits`.
+#[inline]
+pub fn narrowed(value: i128, bits: u8) -> Option<i64> {
+    matches!(value >> (bits - 1), 0 | -1).then_some(value as i64)
+}
+
 pub fn integer(value: i128, bits: u8) -> Outcome {
-    match matches!(value >> (bits - 1), 0 | -1) {
-        true => Ok(Value::Integer(value as i64)),
-        false => out_of_range(value, &Type::Integer(bits)),
-    }
+    narrowed(value, bits).map_or_else(|| out_of_range(value, &Type::Integer(bits)), ok)
 }
 
 /// The digits and the scale of an integer or a decimal. Arithmetic that fits them needs no [`Exact`].
 pub fn short(value: &Value, ty: &Type) -> Option<(i128, u8)> {
-    match ty {
-        Type::Integer(_) => Some((value.int().into(), 0)),
-        Type::Decimal(_, scale) => Some((value.decimal(), *scale)),
-        _ => None,
-    }
+    Some((i128::of_value(value)?, ty.as_decimal()?.1))
 }
 
 /// The digits of the same number at a scale that is no less.
+#[inline]
 pub fn rescaled((digits, scale): (i128, u8), to: u8) -> Option<i128> {
     match to.checked_sub(scale)? {
         0 => Some(digits),
-        more => digits.checked_mul(POWERS[usize::from(more)]),
+        more => digits.checked_mul(*POWERS.get(usize::from(more))?),
     }
+}
+
+/// If they are no more than `most`.
+#[inline]
+pub fn within(digits: i128, most: u8) -> Option<i128> {
+    let limit = POWERS[usize::from(most)];
+    (-limit < digits && digits < limit).then_some(digits)
 }
 
 /// The integer or decimal that has these digits at its own scale, if they fit.
 pub fn in_type(digits: i128, ty: &Type) -> Option<Owned> {
     match ty {
-        Type::Integer(bits) => integer(digits, *bits).ok(),
-        Type::Decimal(most, _) => {
-            let limit = POWERS[usize::from(*most)];
-            (-limit < digits && digits < limit).then_some(Value::Decimal(digits))
-        }
+        Type::Integer(bits) => narrowed(digits, *bits).map(Value::Integer),
+        Type::Decimal(most, _) => within(digits, *most).map(Value::Decimal),
         _ => None,
     }
 }
@@ -142,10 +146,14 @@ impl Exact {
 }
 
 /// As a word, if they are no longer.
-pub fn padded(bytes: &[u8], fill: u8) -> Option<Owned> {
-    let mut word = vec![fill; WORD];
+pub fn word(bytes: &[u8], fill: u8) -> Option<[u8; WORD]> {
+    let mut word = [fill; WORD];
     word[WORD.checked_sub(bytes.len())?..].copy_from_slice(bytes);
-    Some(word.into())
+    Some(word)
+}
+
+pub fn padded(bytes: &[u8], fill: u8) -> Option<Owned> {
+    word(bytes, fill).map(|it| it[..].into())
 }
 
 impl std::fmt::Display for Exact {

@@ -11,6 +11,7 @@ mod json_casts;
 mod json_text;
 mod lambdas;
 mod maps;
+mod number_text;
 mod numbers;
 mod operators;
 mod patterns;

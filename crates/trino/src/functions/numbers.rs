@@ -8,6 +8,7 @@ use super::exact::{Exact, WORD, integer, rounded_quotient, ten_to};
 use super::{Overload, arithmetic, fitted};
 use crate::Result;
 use crate::expr::{Expr, Operation};
+use crate::shortcuts::map;
 use crate::types::{BIGINT, INTEGER, MAX_DIGITS, Type};
 use crate::value::{Failure, Outcome, Value, fail, ok};
 
@@ -101,6 +102,7 @@ fn unary(name: &str, value: &Expr) -> Expr {
             _ => f64::ceil,
         };
         return Operation::new(name, move |it| ok(function(it[0].double())))
+            .shortcut(map(move |it| Ok(function(it))))
             .call([value.clone()], ty);
     }
     let gives = match (name, &ty) {

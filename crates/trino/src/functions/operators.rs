@@ -1,12 +1,15 @@
 //! `+`, `-`, `*`, `/` and `%`.
 
 use super::casts::{coerce, float};
-use super::exact::{Exact, in_type, integer, rescaled, rounded_quotient, short, ten_to};
+use super::exact::{
+    Exact, in_type, integer, narrowed, rescaled, rounded_quotient, short, ten_to, within,
+};
 use super::{misused, times};
 use crate::Result;
 use crate::expr::{Expr, Operation};
+use crate::shortcuts::{Miss, fold};
 use crate::types::{MAX_DIGITS, Type};
-use crate::value::{Outcome, Owned, Value, fail};
+use crate::value::{Outcome, Value, fail};
 
 const BY_ZERO: &str = "division by zero";
 
@@ -25,20 +28,35 @@ pub fn arithmetic(operator: &str, left: Expr, right: Expr) -> Result<Expr> {
     if let Type::Decimal(..) = ty {
         let types = sides.each_ref().map(|it| it.ty.as_decimal().or(ty.as_decimal()));
         let [Some(left), Some(right)] = types else { unreachable!("both convert to a decimal") };
-        let Some(gives) = decimal_type(sign, left, right) else { return misused(operator, &sides) };
+        let Some(gives @ Type::Decimal(most, _)) = decimal_type(sign, left, right) else {
+            return misused(operator, &sides);
+        };
+        let shortcut = fold(move |a, b| match shortly(sign, (a, left.1), (b, right.1)) {
+            Some(digits) => within(digits, most).ok_or(Miss::Fails),
+            None if b == 0 && matches!(sign, b'/' | b'%') => Err(Miss::Fails),
+            None => Err(Miss::Unknown),
+        });
         let (types, ty) = (sides.each_ref().map(|it| it.ty.clone()), gives.clone());
         let operation = Operation::new(operator, move |it| exactly(sign, it, &types, &ty));
-        return Ok(operation.partial(is_partial).call(sides, gives));
+        return Ok(operation.shortcut(shortcut).partial(is_partial).call(sides, gives));
     }
     let (sides, types) = (sides.map(|it| coerce(it, &ty)), [ty.clone(), ty.clone()]);
     let kernel = move |it: &[Value]| match &types[0] {
-        Type::Integer(bits) => of_integers(sign, it[0].int().into(), it[1].int().into(), *bits),
+        Type::Integer(bits) => of_integers(sign, it[0].int(), it[1].int())
+            .map_or_else(|| fail(BY_ZERO), |it| integer(it, *bits)),
         Type::Word { .. } => exactly(sign, it, &types, &types[0]),
         ty => Ok(float(of_doubles(sign, it[0].double(), it[1].double()), ty)),
     };
+    let shortcut = match ty {
+        Type::Integer(bits) => Some(fold(move |a, b| {
+            of_integers(sign, a, b).and_then(|it| narrowed(it, bits)).ok_or(Miss::Fails)
+        })),
+        Type::Double => Some(fold(move |a, b| Ok(of_doubles(sign, a, b)))),
+        _ => None,
+    };
     let is_native = ty != Type::Real && (operator != "%" || ty != Type::Double);
     let operation = Operation::new(operator, kernel).native(is_native.then_some(template));
-    Ok(operation.partial(is_partial).call(sides, ty))
+    Ok(operation.shortcut(shortcut).partial(is_partial).call(sides, ty))
 }
 
 /// Each is a decimal's digits and scale.
@@ -53,18 +71,21 @@ fn decimal_type(sign: u8, left: (u8, u8), right: (u8, u8)) -> Option<Type> {
     (scale <= MAX_DIGITS).then_some(Type::Decimal(digits.clamp(1, MAX_DIGITS), scale))
 }
 
-fn of_integers(sign: u8, a: i128, b: i128, bits: u8) -> Outcome {
-    let result = match sign {
-        b'+' => a + b,
-        b'-' => a - b,
-        b'*' => a * b,
-        _ if b == 0 => return fail(BY_ZERO),
-        b'/' => a / b,
-        _ => a % b,
-    };
-    integer(result, bits)
+/// None for a division by zero.
+#[inline]
+fn of_integers(sign: u8, a: i64, b: i64) -> Option<i128> {
+    let (wide_a, wide_b) = (i128::from(a), i128::from(b));
+    Some(match sign {
+        b'+' => wide_a + wide_b,
+        b'-' => wide_a - wide_b,
+        b'*' => wide_a * wide_b,
+        _ if b == 0 => return None,
+        b'/' => a.checked_div(b).map_or(-wide_a, i128::from),
+        _ => a.wrapping_rem(b).into(),
+    })
 }
 
+#[inline]
 fn of_doubles(sign: u8, a: f64, b: f64) -> f64 {
     match sign {
         b'+' => a + b,
@@ -75,21 +96,29 @@ fn of_doubles(sign: u8, a: f64, b: f64) -> f64 {
     }
 }
 
-/// What [`exactly`] gives, where nothing is rounded and 128 bits hold each step.
-fn shortly(sign: u8, sides: &[Value], types: &[Type; 2], gives: &Type) -> Option<Owned> {
-    let (a, b) = (short(&sides[0], &types[0])?, short(&sides[1], &types[1])?);
+/// The digits that [`exactly`] gives, where 128 bits hold each step. Each side has its scale.
+#[inline]
+fn shortly(sign: u8, a: (i128, u8), b: (i128, u8)) -> Option<i128> {
     let scale = a.1.max(b.1);
-    let digits = match sign {
+    match sign {
         b'+' => rescaled(a, scale)?.checked_add(rescaled(b, scale)?),
         b'-' => rescaled(a, scale)?.checked_sub(rescaled(b, scale)?),
         b'*' => a.0.checked_mul(b.0),
-        _ => None,
-    };
-    in_type(digits?, gives)
+        b'/' => {
+            let dividend = rescaled(a, scale + b.1)?;
+            let quotient = dividend.checked_div(b.0)?;
+            let rest = (dividend - quotient * b.0).unsigned_abs();
+            let is_rounded_away = rest >= b.0.unsigned_abs() - rest;
+            Some(quotient + i128::from(is_rounded_away) * dividend.signum() * b.0.signum())
+        }
+        _ => rescaled(a, scale)?.checked_rem(rescaled(b, scale)?),
+    }
 }
 
 fn exactly(sign: u8, sides: &[Value], types: &[Type; 2], gives: &Type) -> Outcome {
-    if let Some(value) = shortly(sign, sides, types, gives) {
+    if let [Some(a), Some(b)] = [0, 1].map(|at| short(&sides[at], &types[at]))
+        && let Some(value) = shortly(sign, a, b).and_then(|digits| in_type(digits, gives))
+    {
         return Ok(value);
     }
     let [a, b] = [0, 1].map(|at| Exact::of(&sides[at], &types[at]));

@@ -62,3 +62,21 @@ TRY_CAST(1 / (n - 1) AS VARCHAR)
 DOUBLE '1.5' + DECIMAL '0.25' + TINYINT '1' + n
 VARCHAR 'a' || CAST(BOOLEAN 'true' AS VARCHAR)
 CAST(b AS DATE) -- invalid
+-- Doubles in hex, digits of other scripts, and text that only looks like either.
+TABLES t(n, s) AS (VALUES (1, '0xaa-swap'), (2, '0x1p3'), (3, '0X1.8P-1'), (4, '-0x.8p+1d'), (5, '0x1.p0f'), (6, '0x.p0'), (7, '0xp1'),
+    (8, '0x1p'), (9, '0x1p1.5'), (10, '0x1p99999999999'), (11, '-0x1p-99999999999'), (12, '0x0p99999999999'), (13, '0x1p-1074'),
+    (14, '0x1p-1075'), (15, '0x1.00000000000000000001p-1075'), (16, '0x1.00000000000008p0'), (17, '0x1.000000000000080000000001p0'),
+    (18, '0x1.000001p0'), (19, '0x1.0000010000000000001p0'), (20, '0x1.fffffffffffff8p1023'), (21, ' 0x00000000000000000001p4 '),
+    (22, '0x+1p1'), (23, '0x1p+-1'), (24, '--1'), (25, '+-1'), (26, '-NaN'), (27, '-0'), (28, '0xép1'), (29, '١٢'), (30, '-１９'),
+    (31, '१.५'), (32, 'm²'), (33, '½'), (34, 'USD ١'), (35, '𝟗'), (36, '١e٢'), (37, '1٠'), (38, '፩'), (39, '0x1p١'), (40, '᧙'))
+TRY_CAST(s AS DOUBLE)
+CAST(s AS DOUBLE)
+TRY_CAST(s AS REAL)
+TRY_CAST(s AS TINYINT)
+TRY_CAST(s AS INT)
+CAST(s AS BIGINT)
+TRY_CAST(s AS DECIMAL(9, 1))
+TRY_CAST(s AS DECIMAL(30, 1))
+TABLES t(n, s) AS (VALUES (1, 'QQ=='), (2, 'QQ'), (3, 'QQ='), (4, 'QR=='), (5, 'Q'), (6, 'QUI='), (7, 'QUJ'), (8, 'QUI=='), (9, 'QQ==QQ=='),
+    (10, 'no base 64'), (11, ''), (12, '='), (13, '===='), (14, 'QUJD===='), (15, 'QU-_'), (16, 'Q==='), (17, 'é'), (18, 'QUJD' || chr(10)))
+from_base64(s)

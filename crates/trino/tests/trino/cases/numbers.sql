@@ -197,3 +197,68 @@ i + 'a' -- invalid
 i = '7' -- invalid
 i AND true -- invalid
 coalesce(i, 'a') -- invalid
+-- Whole columns are computed at once, unless one row needs more. Each table has other such rows.
+TABLES t(n, a, b, m, w, x) AS (SELECT n, CAST(a AS BIGINT), CAST(b AS INT), CAST(m AS DECIMAL(9, 2)), CAST(w AS DECIMAL(38, 4)), x
+    FROM (VALUES (1, 7, 2, 1.25, 10.0001, 0.5e0), (2, -7, 2, -0.05, -3.5, -0e0), (3, 5, -2, 0.01, 0.0003, 0e0), (4, NULL, 0, NULL, 0, 2e0),
+    (5, 0, NULL, 0, NULL, NULL), (6, 1, 8, -1, 0.0002, -2.5e0)) v(n, a, b, m, w, x))
+a / b + a % b
+a * b - b
+m / b
+b / m
+w / m
+w % m
+w * m - a
+w + m + b
+CAST(w AS DOUBLE) / (x + b)
+CAST(m AS DOUBLE) % x
+CAST(a AS SMALLINT) * TRY_CAST(b AS TINYINT)
+TRY_CAST(a AS DECIMAL(4, 1))
+CAST(m AS DECIMAL(9, 4))
+CAST(m AS DECIMAL(9, 1))
+greatest(a, b, 3)
+least(m, w)
+greatest(x, 0e0)
+least(floor(x), b / a)
+TABLES t(n, a, b, m, w, x) AS (SELECT n, CAST(a AS BIGINT), CAST(b AS INT), CAST(m AS DECIMAL(9, 2)), CAST(w AS DECIMAL(38, 4)), x
+    FROM (VALUES (1, 7, 2, 1.25, 10.0001, 0.5e0), (2, -7, 2, -0.05, -3.5, -0e0), (3, 5, -2, 0.01, 0.0003, 0e0), (4, NULL, 0, NULL, 0, 2e0),
+    (5, 0, NULL, 0, NULL, NULL), (6, 1, 0, 0, 1, 1e0), (7, 0, 300, 9999999.99, 1, 3e0)) v(n, a, b, m, w, x))
+a / b + a % b
+a * b - b
+m / b
+b / m
+w / m
+w % m
+w * m - a
+w + m + b
+CAST(w AS DOUBLE) / (x + b)
+CAST(m AS DOUBLE) % x
+CAST(a AS SMALLINT) * TRY_CAST(b AS TINYINT)
+TRY_CAST(a AS DECIMAL(4, 1))
+CAST(m AS DECIMAL(9, 4))
+CAST(m AS DECIMAL(9, 1))
+greatest(a, b, 3)
+least(m, w)
+greatest(x, 0e0)
+least(floor(x), b / a)
+TABLES t(n, a, b, m, w, x) AS (SELECT n, CAST(a AS BIGINT), CAST(b AS INT), CAST(m AS DECIMAL(9, 2)), CAST(w AS DECIMAL(38, 4)), x
+    FROM (VALUES (1, 7, 2, 1.25, 10.0001, 0.5e0), (2, -7, 2, -0.05, -3.5, -0e0), (3, 5, -2, 0.01, 0.0003, 0e0), (4, NULL, 0, NULL, 0, 2e0),
+    (5, 0, NULL, 0, NULL, NULL), (6, -9223372036854775807 - 1, -1, 0.03, DECIMAL '9999999999999999999999999999999999.9999', nan()),
+    (7, 9223372036854775807, 2, -7, 900719925474.0993, infinity())) v(n, a, b, m, w, x))
+a / b + a % b
+a * b - b
+m / b
+b / m
+w / m
+w % m
+w * m - a
+w + m + b
+CAST(w AS DOUBLE) / (x + b)
+CAST(m AS DOUBLE) % x
+CAST(a AS SMALLINT) * TRY_CAST(b AS TINYINT)
+TRY_CAST(a AS DECIMAL(4, 1))
+CAST(m AS DECIMAL(9, 4))
+CAST(m AS DECIMAL(9, 1))
+greatest(a, b, 3)
+least(m, w)
+greatest(x, 0e0)
+least(floor(x), b / a)
