@@ -148,6 +148,8 @@ impl Demo {
         command.args(line.split(' ')).current_dir(self.folder.path()).stdin(Stdio::null());
         // Whatever cluster the user's environment names, the demo touches only its own.
         command.env("REBUNDLE_CLUSTER", "cluster");
+        // A node that is stopped may leave a slot's scratch folder, which then goes with the demo's.
+        command.env("TMPDIR", self.folder.path());
         rebundle_node::die_with_parent(&mut command);
         let mut command = Command::from(command);
         command.kill_on_drop(true);
