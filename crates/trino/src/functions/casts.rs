@@ -2,7 +2,9 @@
 
 use itertools::Itertools;
 
-use super::exact::{Exact, in_type, integer, narrowed, out_of_range, rescaled, short, within};
+use super::exact::{
+    Exact, in_type, integer, narrowed, out_of_range, padded, rescaled, short, within,
+};
 use super::{json_casts, maps, number_text, time_text, times};
 use crate::emit::integer_name;
 use crate::expr::{Expr, Node, Operation};
@@ -145,6 +147,9 @@ pub fn convert(value: &Value, from: &Type, to: &Type) -> Outcome {
         (Varbinary, _) => super::bytes::number(value.bytes(), to),
         (Real | Double, _) => of_double(value.double(), from, to),
         (Integer(_), Integer(bits)) => integer(value.int().into(), *bits),
+        (Integer(_), Word { signed }) if *signed || value.int() >= 0 => {
+            ok(padded(&value.int().to_be_bytes(), if value.int() < 0 { 0xff } else { 0 }))
+        }
         (Integer(_), Double) => ok(value.int() as f64),
         (Integer(_), Real) => ok(f64::from(value.int() as f32)),
         (Decimal(most, scale), Double)

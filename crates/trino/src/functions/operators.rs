@@ -1,15 +1,17 @@
 //! `+`, `-`, `*`, `/` and `%`.
 
+use alloy_primitives::{I256, U256};
+
 use super::casts::{coerce, float};
 use super::exact::{
-    Exact, in_type, integer, narrowed, rescaled, rounded_quotient, short, ten_to, within,
+    Exact, WORD, in_type, integer, narrowed, rescaled, rounded_quotient, short, ten_to, within,
 };
 use super::{misused, times};
 use crate::Result;
 use crate::expr::{Expr, Operation};
 use crate::shortcuts::{Miss, fold};
 use crate::types::{MAX_DIGITS, Type};
-use crate::value::{Outcome, Value, fail};
+use crate::value::{Outcome, Value, fail, ok};
 
 const BY_ZERO: &str = "division by zero";
 
@@ -44,7 +46,11 @@ pub fn arithmetic(operator: &str, left: Expr, right: Expr) -> Result<Expr> {
     let kernel = move |it: &[Value]| match &types[0] {
         Type::Integer(bits) => of_integers(sign, it[0].int(), it[1].int())
             .map_or_else(|| fail(BY_ZERO), |it| integer(it, *bits)),
-        Type::Word { .. } => exactly(sign, it, &types, &types[0]),
+        Type::Word { signed } => match of_words(sign, it[0].bytes(), it[1].bytes(), *signed) {
+            Some(word) => ok(&word[..]),
+            None if matches!(sign, b'/' | b'%') && it[1].bytes() == [0; WORD] => fail(BY_ZERO),
+            None => exactly(sign, it, &types, &types[0]),
+        },
         ty => Ok(float(of_doubles(sign, it[0].double(), it[1].double()), ty)),
     };
     let shortcut = match ty {
@@ -94,6 +100,27 @@ fn of_doubles(sign: u8, a: f64, b: f64) -> f64 {
         b'/' => a / b,
         _ => a % b,
     }
+}
+
+/// What [`exactly`] gives, unless that may fail.
+fn of_words(sign: u8, a: &[u8], b: &[u8], is_signed: bool) -> Option<[u8; WORD]> {
+    macro_rules! checked {
+        ($a:expr, $b:expr) => {
+            match sign {
+                b'+' => $a.checked_add($b),
+                b'-' => $a.checked_sub($b),
+                b'*' => $a.checked_mul($b),
+                b'/' => $a.checked_div($b),
+                _ => $a.checked_rem($b),
+            }
+        };
+    }
+    let [a, b] = [a, b].map(U256::from_be_slice);
+    let word = match is_signed {
+        true => checked!(I256::from_raw(a), I256::from_raw(b))?.into_raw(),
+        false => checked!(a, b)?,
+    };
+    Some(word.to_be_bytes())
 }
 
 /// The digits that [`exactly`] gives, where 128 bits hold each step. Each side has its scale.

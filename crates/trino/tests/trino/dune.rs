@@ -1,5 +1,7 @@
 //! Dune's additions, which Trino cannot judge. The answers follow Dune's documentation.
 
+use itertools::Itertools;
+use num_bigint::BigInt;
 use serde_json::json;
 
 use crate::harness::{Error, rows};
@@ -15,6 +17,7 @@ async fn words_and_bytes_follow_dune() {
         ("u / 7 + u % 7", Some("148")),
         ("u + s", Some("993")),
         ("s / 2", Some("-3")),
+        ("s * (-n) + CAST(-n AS INT256)", Some("18")),
         ("-u", Some("-1000")),
         ("abs(s) + sign(s)", Some("6")),
         ("n - u", None),
@@ -94,6 +97,40 @@ async fn words_and_bytes_follow_dune() {
         }
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[tokio::test]
+async fn tried_words_are_those_of_unbounded_arithmetic() {
+    let half = BigInt::from(1) << 255_u32;
+    for (ty, range) in [("UINT256", BigInt::ZERO..&half * 2), ("INT256", -&half..half.clone())] {
+        let mut values = Vec::from([-7, -1, 0, 1, 2, i128::MAX].map(BigInt::from));
+        values.extend([range.start.clone(), &range.end - 1, &range.end / 2]);
+        values.retain(|it| range.contains(it));
+        let table = values.iter().map(|it| format!("{ty} '{it}'")).join(", ");
+        let results = ["+", "-", "*", "/", "%"].map(|it| format!("TRY(a {it} b)"));
+        let columns = ["a", "b"].into_iter().chain(results.iter().map(String::as_str));
+        let columns = columns.map(|it| format!("CAST({it} AS VARCHAR)")).join(", ");
+        let sql = format!("SELECT {columns} FROM (VALUES {table}) x(a), (VALUES {table}) y(b)");
+        let rows = rows(&sql).await.unwrap();
+        assert_eq!(rows.len(), values.len().pow(2));
+        for row in rows {
+            let [a, b] = [0, 1].map(|at| row[at].as_str().unwrap().parse::<BigInt>().unwrap());
+            let (rest, quotient) = (b != BigInt::ZERO).then(|| (&a % &b, &a / &b)).unzip();
+            let all = [Some(&a + &b), Some(&a - &b), Some(&a * &b), quotient, rest];
+            let all = [Some(a), Some(b)].into_iter().chain(all);
+            let all = all.map(|it| it.filter(|it| range.contains(it)).map(|it| it.to_string()));
+            assert_eq!(row, json!(all.collect_vec()), "{ty}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn tried_bytes_of_each_length_become_words() {
+    let table = "(SELECT n, lpad(0x, n, 0xff) AS b FROM UNNEST(ARRAY[0, 1, 32, 33, NULL]) t(n))";
+    let sql = |word| format!("SELECT n, CAST({word} AS VARCHAR) FROM {table}");
+    let expected = json!([["0", "0"], ["1", "255"], ["32", "-1"], ["33", null], [null, null]]);
+    assert_eq!(json!(rows(&sql("TRY(varbinary_to_int256(b))")).await.unwrap()), expected);
+    assert!(matches!(rows(&sql("varbinary_to_int256(b)")).await, Err(Error::Failed(_))));
 }
 
 #[tokio::test]
