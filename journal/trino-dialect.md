@@ -58,6 +58,14 @@ answered only by `query`, since a run needs a block column. Trino took about a s
 all but one for lack of a block column, and Trino failed on 44. Two failed here alone: a null hash as a window's only key, and `TRY_CAST('0xaa-swap' AS DOUBLE)`, which is taken for a double
 in hex. 52 seeds ran before the changes under *What it costs*, and 28 after.
 
+**Text that only resembles a number no longer fails.** Three kinds of text counted as beyond the dialect, so not even `TRY` hid them: any with `0x` and a `p`, any with a numeral of another
+script, such as `m²`, and any that was not plain base 64. Each is now read as Java reads it, and 58 such values have Trino's answers. The test for hex had also missed `0X1p3`, which was null and is 8.
+The one query that was refused for another reason than its block column had [two ordered `array_agg`s](bugs/ordered-aggregates-have-no-plan.md).
+
+**A null hash as a group's or a window's only key still fails its bundle,** in both dialects, with a hint. It is [the check](per-bundle.md#hashes) that keeps each bundle from giving a group of its own.
+Only stages can answer such a query, and they are chosen before any hash is read. Choosing them whenever a hash may be null would make every group by transaction shuffle all history at each refresh.
+The right rule needs the index of hashes to record nulls, the function's own keys to be computed in those bundles, and the submit to be planned again. That changes a stored record and five crates, and was not built.
+
 **Trino is wrong once.** Version 434 counts every row for `count(DISTINCT 2)`. We give 1, and the generator avoids it.
 
 ## How much it takes
@@ -90,9 +98,30 @@ three runs, as a multiple of the twin's. The machine was busy, so a tenth either
 The builds differ, so the two columns are no exact comparison: a test build optimises programs less, and makes what both twins share slower. The changes were not timed one by one.
 The profile showed the walk of each row's expression, a big integer for each decimal, and a copy of each word. So a program of one call now needs no walk, decimals use 128 bits where those do,
 32-byte values become words with no copy, and `abs` of a word, `substr`, and casts of integers and bytes to text are the default dialect's own.
-What is left is one call for each row and operation, and a message for each row that fails under `TRY`. Kernels on whole columns would end both.
+What was left was one call for each row and operation, and a message for each row that fails under `TRY`.
 
 All eleven have their twins' tests in the scan, and their class of splitting. One route also carries `topic0`, since the `CASE` that shields a conversion names it.
+
+### Whole columns
+
+Arithmetic, casts between numbers, `greatest` and `least`, and bytes as words now have *shortcuts*, which loop over columns with the row kernel's own arithmetic. Under `TRY`, a row that fails is marked null and gets no message.
+A shortcut that meets a rare case, such as NaN or a product of over 128 bits, gives up, and that batch goes row by row. More templates were the other option, but Arrow's decimals have other scales and roundings than Trino's, and none can stand under `TRY`.
+Words under `TRY` still go row by row, but in 256 bits, where they took a big integer each.
+
+The two slow models had not been kept, so the first two here are written after their descriptions. The other four are new, and all but the last guided the work. They ran on 2.4 million logs and their transactions, with 4 slots on 8 cores of a busy machine.
+Each figure is the cluster's CPU time as a multiple of the twin's: the median of five alternating runs, and then the least.
+
+| Model | Before, release build | Before, test build | Now, test build |
+|---|---|---|---|
+| Fees: `CAST(gas_used AS decimal(38,0)) * gas_price`, and that over `1e18` | 1.43; 1.20 | 1.31; 1.26 | 0.92; 0.91 |
+| `TRY(varbinary_to_uint256(data))`, and `greatest` | 1.19; 1.21 | 1.19; 1.22 | 0.91; 0.90 |
+| `TRY(n_data_bytes / (log_index % 3))`, and `least` | 2.50; 2.59 | 2.35; 2.36 | 1.09; 1.10 |
+| `TRY` of a word over an integer | | 1.43; 1.61 | 1.03; 1.02 |
+| Only decimal products, a sum and `floor`, on two narrow columns | 3.45; 3.49 | 2.98; 3.20 | **1.35; 1.42** |
+| `round(amount / power(10, n), 2)`, which has no shortcut | | 0.98; 0.99 | 1.08; 1.25, and 1.02; 1.01 in another round |
+
+The last row's code did not change, so it shows the noise. In the fifth, the profile has the shortcuts' own loops at ten times Arrow's. A test build optimises them at level 1 with checks for overflow, and Arrow's at level 3.
+**The new code was not timed in a release build.** A `TRY` with any other operation in it, such as a `CASE`, is walked for each row as before.
 
 ## What no judge saw
 
