@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rebundle_catalog_core::{
     Action, Answer, Catalog, Command, Config, Event, LongRead, Note, Peer, Records, Result,
     only_confirms,
@@ -25,6 +26,8 @@ use crate::stored::Stored;
 
 /// Messages waiting for the core. Past this, their senders wait.
 const QUEUE: usize = 64;
+/// Each keeps the core busy for a few milliseconds.
+const COMMANDS_AT_ONCE: usize = 8;
 
 /// Takes the replies for one link. The core bounds how many can be due.
 pub type Replies = mpsc::UnboundedSender<Reply>;
@@ -67,6 +70,12 @@ impl Inbox {
             self.command(command).await?;
         }
         Ok(())
+    }
+
+    /// For those that need no order. A few share each write to the store, and commits still get their turns.
+    pub async fn independent_commands(&self, commands: Vec<Command>) -> Result<()> {
+        let each = stream::iter(commands).map(Ok);
+        each.try_for_each_concurrent(COMMANDS_AT_ONCE, |it| self.command(it).map_ok(drop)).await
     }
 }
 

@@ -183,7 +183,7 @@ async fn check_against(
     }
     let (version, change) = ((&import, &stamps), (in_new_files, flags));
     chains::refuse_discontinuity((shared, ledger), reader, source, version, change).await?;
-    shared.inbox.commands(censuses::batches(id, changed)).await?;
+    shared.inbox.independent_commands(censuses::batches(id, changed)).await?;
     let (before, witnesses) = earlier.map(|it| (it.pages, it.witnesses.len())).unwrap_or_default();
     import.listing.files.drain(..witnesses);
     let mut import = Box::new(tokio::task::block_in_place(|| PagedImport::after(&before, import))?);

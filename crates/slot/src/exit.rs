@@ -51,6 +51,11 @@ impl From<ExitStatus> for ExitCause {
     }
 }
 
+/// Whether a slot or its function's process was killed, and by no watchdog of ours, which names its own cause.
+pub fn tells_of_a_kill(message: &str) -> bool {
+    message.contains(&describe_signal(libc::SIGKILL))
+}
+
 pub(crate) fn full_disk() -> Failure {
     let cause = "other files have filled the scratch disk (`worker.scratch`)";
     Failure { cause: cause.into(), detail: None }

@@ -12,7 +12,7 @@ mod supervise;
 mod tether;
 mod watchdog;
 
-pub use exit::{Exit, ExitCause};
+pub use exit::{Exit, ExitCause, tells_of_a_kill};
 pub use inspect::Inspectors;
 pub use launch::Launcher;
 pub use scratch::Scratch;

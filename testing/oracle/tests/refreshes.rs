@@ -29,6 +29,22 @@ fn new_blocks_come_beside_a_rerun_and_no_bundle_goes_back() {
     assert!(scenes.contains_key("a bundle ceded") && own.all(|it| *it.1 > 0), "{scenes:#?}");
 }
 
+#[test]
+fn a_rerun_is_not_refused_for_the_rows_that_its_bundle_gained_beside_it() {
+    play_all([431, 2010].into_par_iter().map(|it| FIRST_SEED_BESIDE_RERUNS + it));
+}
+
+#[test]
+fn an_import_that_is_read_whole_does_not_go_by_a_reorg() {
+    play_all([FIRST_SEED_BESIDE_RERUNS + 1121].into_par_iter());
+}
+
+#[test]
+fn only_a_reorg_of_what_is_read_whole_waits_for_a_rerun() {
+    let seeds = [215, 887, 1443, 1629, 1689, 1835, 2037, 2161];
+    play_all(seeds.into_par_iter().map(|it| FIRST_SEED_BESIDE_RERUNS + it));
+}
+
 /// Gives the count of each scene.
 fn play_all(seeds: impl ParallelIterator<Item = u64>) -> BTreeMap<&'static str, u64> {
     let all: Vec<_> = seeds.map(|seed| (seed, play(seed, Sabotaged(None)))).collect();

@@ -51,7 +51,7 @@ impl Terms {
 /// bundle, and still claims it, so the next refresh gives it the run's function.
 pub(crate) fn is_ceded(run: &Run, held: &Held) -> bool {
     let remade = held.content.as_ref().and_then(|it| it.remade.as_ref());
-    remade.is_some_and(|it| it.beside.contains(&run.opened.seq))
+    remade.is_some_and(|it| it.is_beside(run))
 }
 
 /// Its commits would not land.

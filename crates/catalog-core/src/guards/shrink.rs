@@ -46,7 +46,8 @@ pub fn draw(
 }
 
 /// Bundles that newer runs hold count on neither side, since this run's rows never land there. Nor do
-/// those that have changed since an update read them.
+/// those that have changed since an update read them. Nor does what a refresh has added beside the run, from
+/// input that the run lacks. But a ceded bundle's earlier rows count, since it is to get the run's function.
 pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<RowCount> {
     let (run, mut progress) = load::run_and_progress(txn, id)?;
     let Some(table) = txn.find(&keys::table(run.opened.table))? else {
@@ -68,7 +69,10 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
     if count.shrinks() {
         let bundles = BundleSet::covering(replaced.iter().map(|it| it.blocks));
         exempt = retracted::rows(txn, (table.id, &bundles), (id, made))?.max(was_exempt);
-        count.before = count.before.saturating_sub(exempt);
+        let ceded = replaced.iter().filter(|it| it.remade().is_some_and(|it| it.is_beside(&run)));
+        let grown = count.before.saturating_sub(run.opened.rows_before.unwrap_or(u64::MAX));
+        let added_beside = grown.min(ceded.map(|it| it.rows).sum());
+        count.before = count.before.saturating_sub(exempt.max(added_beside));
     }
     // Its table's other stale bundles may be about to shrink too, so their rows count as lost.
     if let Some(whole) = run.remakes.map(|it| it.premise.rows) {

@@ -9,6 +9,7 @@ use rebundle_model::{RunId, RunSeq, UnixMillis};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::state::records::Run;
 use crate::state::writers::Recipe;
 
 /// It outlasts its table, as a [`Writer`](crate::state::writers::Writer) does.
@@ -30,6 +31,12 @@ pub struct Remade {
     /// The newer runs that were at work on its table. They cede these rows' bundle.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub beside: Vec<RunSeq>,
+}
+
+impl Remade {
+    pub(crate) fn is_beside(&self, run: &Run) -> bool {
+        self.beside.contains(&run.opened.seq)
+    }
 }
 
 /// What a remake's commits are held to.

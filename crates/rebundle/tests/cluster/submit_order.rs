@@ -1,7 +1,8 @@
 //! A submit that was sent before another began never overwrites it.
 
+use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::RunStatus;
-use rebundle_testkit::{Cluster, GATE, Gate, Running, Signal, eventually, numbers};
+use rebundle_testkit::{Cluster, GATE, Gate, Running, Signal, eventually, numbers, processes};
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
 
@@ -93,4 +94,19 @@ fn over_http_a_reservation_orders_a_submit_and_one_without_overwrites_nothing() 
     assert_eq!(put("late", 1000).0, StatusCode::OK);
     cluster.ok("wait late").says("1 committed, 1 superseded");
     assert_eq!(cluster.numbers("t"), [numbers(0..2, |n| n), numbers(2..3, |n| -n)].concat());
+}
+
+#[test]
+fn a_check_whose_process_is_killed_is_made_again() {
+    for is_slot in [true, false] {
+        let cluster = start();
+        let (running, gate) = submit_slowly(&cluster);
+        let mut family = processes::family(cluster.active(Role::Scheduler)).split_off(1);
+        // The function's own process is the last.
+        let doomed = if is_slot { family } else { family.split_off(family.len() - 1) };
+        doomed.iter().for_each(|it| processes::signal(*it, Signal::KILL));
+        let _open = gate.open();
+        running.finish().exits(0);
+        assert_eq!(cluster.numbers("t"), numbers(0..3, |n| -n));
+    }
 }

@@ -23,6 +23,8 @@ const FURTHER_CHECKS: (u32, u32) = (3, 2);
 const PATIENCE: Duration = Duration::from_secs(30);
 const SQL_DEADLINE: Duration = Duration::from_secs(2 * 60);
 const PYTHON_DEADLINE: Duration = Duration::from_secs(10 * 60);
+/// Of a check whose process is killed from outside, which says little of its function.
+const TRIES: usize = 3;
 
 pub struct Checker {
     launcher: Launcher,
@@ -138,6 +140,32 @@ impl Checker {
             Language::Python => (&self.python, PYTHON_DEADLINE),
         };
         let _turn = turns.take(user).await?;
+        let mut answer = self.ask_once(question.clone(), language, deadline).await;
+        for _ in 1..TRIES {
+            let (Err(problem)
+            | Ok(
+                FromSlot::Checked(Err(problem))
+                | FromSlot::Query(Err(problem))
+                | FromSlot::Sources(Err(problem)),
+            )) = &answer
+            else {
+                break;
+            };
+            if !rebundle_slot::tells_of_a_kill(&problem.message) {
+                break;
+            }
+            tracing::warn!(problem = problem.message, "checking a function again");
+            answer = self.ask_once(question.clone(), language, deadline).await;
+        }
+        answer
+    }
+
+    async fn ask_once(
+        &self,
+        question: ToSlot,
+        language: Language,
+        deadline: Duration,
+    ) -> Result<FromSlot, Problem> {
         let mut slot = self.slot()?;
         let asked = Instant::now();
         slot.control().send(question);

@@ -3,7 +3,7 @@
 //! Each bundle of its table must have the rows of the standing function or of the fix, on some version of the
 //! imports, and never go back in either. A refresh that says so must have brought the new blocks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 use itertools::{Itertools, iproduct};
@@ -211,20 +211,18 @@ impl Game<'_> {
                 .all(|it| scene.versions[0][it].get(*bundle) != self.imports[it].get(*bundle))
         };
         for (name, bundle) in iproduct!(extended, (0..BUNDLES).filter(is_new).collect_vec()) {
-            // What it reads whole may have changed since it got its own blocks. That waits for the rerun.
-            let is_untouched = before[&name][bundle] == self.tables[&name][bundle];
-            let has_them = |then: &&Imports| {
-                **then == self.imports
-                    || is_untouched
-                        && IMPORTS
-                            .iter()
-                            .all(|it| then[it].get(bundle) == self.imports[it].get(bundle))
-            };
-            let is_right = iproduct!(&scene.models, scene.versions.iter().filter(has_them)).any(
-                |(it, then)| {
-                    *self.rows(name, bundle) == it.rows(then, name, bundle).unwrap_or_default()
-                },
-            );
+            // What a table reads whole may have changed since it got its own blocks. That waits for the rerun.
+            let is_untouched = |it| before[&it][bundle] == self.tables[&it][bundle];
+            let each = TARGETS.map(|table| {
+                let mut way_down = TARGETS.into_iter().filter(|it| (table..=name).contains(it));
+                let count = if way_down.any(is_untouched) { usize::MAX } else { 1 };
+                scene.versions.iter().rev().take(count).map(move |it| (table, it))
+            });
+            let choices = each.into_iter().multi_cartesian_product().map(BTreeMap::from_iter);
+            let is_right = iproduct!(choices, &scene.models).any(|(whole, model)| {
+                let due = model.rows_with(&self.imports, &|it| whole[&it], name, bundle);
+                *self.rows(name, bundle) == due.unwrap_or_default()
+            });
             assert!(is_right, "bundle {bundle} of {name} lacks its new blocks");
             self.count(name != scene.table, "new blocks beside a rerun of another table");
             self.count(scene.has_forked, "a reorg beside a rerun");

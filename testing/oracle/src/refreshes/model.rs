@@ -309,6 +309,17 @@ impl Model {
 
     /// None if it has no recipe, or one of its inputs lacks the bundle.
     pub fn rows(&self, imports: &Imports, name: Name, bundle: usize) -> Option<Vec<Row>> {
+        self.rows_with(imports, &|_| imports, name, bundle)
+    }
+
+    /// Likewise, where each table has what it reads `whole` from a version of its own.
+    pub fn rows_with<'a>(
+        &self,
+        imports: &Imports,
+        whole: &dyn Fn(Name) -> &'a Imports,
+        name: Name,
+        bundle: usize,
+    ) -> Option<Vec<Row>> {
         if name.dataset().is_some() {
             return imports.get(&name)?.get(bundle).cloned();
         }
@@ -316,10 +327,11 @@ impl Model {
         for (_, Recipe { function, into, .. }) in self.recipe(name, bundle) {
             let read = |(at, it): (usize, &Name)| match (function.shape, at) {
                 (Shape::Ahead, 1) => {
-                    Some((0..BUNDLES).filter_map(|at| self.rows(imports, *it, at)).concat())
+                    let own = |at| self.rows_with(whole(name), whole, *it, at);
+                    Some((0..BUNDLES).filter_map(own).concat())
                 }
                 _ if it == into => rows.clone(),
-                _ => self.rows(imports, *it, bundle),
+                _ => self.rows_with(imports, whole, *it, bundle),
             };
             let inputs: Vec<_> =
                 function.sources.iter().enumerate().map(read).collect::<Option<_>>()?;

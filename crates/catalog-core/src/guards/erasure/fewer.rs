@@ -86,14 +86,12 @@ impl Replacement {
         if let Some((import, stamps)) = lag.present.as_ref().filter(|_| !blocks.is_empty()) {
             blocks = blocks.intersection(&fewer_than((*import, stamps))?);
         }
-        // Its own source may have followed one reorg, and not yet the next. Nothing shows that of another.
-        if has_its_place {
-            blocks = blocks.difference(&retracted::since(
-                records,
-                held.iter().copied(),
-                &blocks.bundles(),
-            )?);
-        }
+        // Its own source may have followed one reorg, and not yet the next. Another must show that it has.
+        let (held, bundles) = (held.iter().copied(), &blocks.bundles());
+        blocks = blocks.difference(&match has_its_place {
+            true => retracted::since(records, held, bundles)?,
+            false => retracted::between(records, held, (lag.import, &lag.stamps), bundles)?,
+        });
         Ok(blocks.hull().map(|it| Fewer { remedy: self.remedy(lag), blocks: it.into() }))
     }
 

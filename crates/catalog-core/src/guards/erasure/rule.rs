@@ -16,7 +16,7 @@ use std::rc::Rc;
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleId, BundleSet, RunId, TableId};
+use rebundle_model::{BlockSet, BundleId, BundleSet, RunId, TableId};
 
 use super::complete::Censuses;
 use super::fewer::Fewer;
@@ -25,7 +25,7 @@ use super::reasons::Reasons;
 use crate::lineage::making::{self, Made, Making, Source};
 use crate::lineage::pinned::Pinned;
 use crate::lineage::run_input::RunInput;
-use crate::lineage::survey;
+use crate::lineage::{retracted, survey};
 use crate::state::provenance::{Holes, Provenance};
 use crate::{Records, Result};
 
@@ -50,6 +50,8 @@ pub struct Replacement {
     /// What is behind those now. None if they are the new rows' sources too.
     now: Option<Provenance>,
     is_unchanged: bool,
+    /// The old imports of which fewer bundles are read whole, and not by a reorg.
+    cut: BTreeSet<TableId>,
     /// All that are behind either.
     pub imports: BTreeMap<TableId, Rc<Import>>,
     /// It is the same for every bundle.
@@ -154,6 +156,7 @@ impl Replacement {
             }
             let mut it = Self {
                 is_unchanged: new.making.has_functions_of(&old.making),
+                cut: cut(records, [now.as_ref().unwrap_or(&new.behind), &new.behind])?,
                 new: new.clone(),
                 recorded: recorded.clone(),
                 read_before: old.making.sources,
@@ -249,13 +252,7 @@ impl Replacement {
 
     /// The old imports that are not behind the new rows, or of which fewer bundles are read whole.
     fn goers(&self, old: &BTreeSet<TableId>, new: &BTreeSet<TableId>) -> Vec<TableId> {
-        let [was, is] = [self.now.as_ref().unwrap_or(&self.new.behind), &*self.new.behind]
-            .map(|it| &it.spanned);
-        let is_cut = |it: TableId| {
-            let left = is.bundles_of(it);
-            !left.is_empty() && !was.bundles_of(it).difference(&left).is_empty()
-        };
-        old.iter().copied().filter(|it| !new.contains(it) || is_cut(*it)).collect()
+        old.iter().copied().filter(|it| !new.contains(it) || self.cut.contains(it)).collect()
     }
 
     /// An import behind a derived source counts as the one that is declared to replace it.
@@ -266,6 +263,17 @@ impl Replacement {
         let is_source = self.new.making.sources.keys().any(|it| it.id == import);
         replacer.filter(|it| !is_source && stands(it)).unwrap_or(import)
     }
+}
+
+fn cut(records: &dyn Records, sides: [&Provenance; 2]) -> Result<BTreeSet<TableId>> {
+    let ([was, is], mut found) = (sides.map(|it| &it.spanned), BTreeSet::new());
+    for import in is.ids() {
+        let unread = was.bundles_of(import).difference(&is.bundles_of(import));
+        let retracted = retracted::since(records, was.states_of(import), &unread)?;
+        found
+            .extend((!BlockSet::from(&unread).difference(&retracted).is_empty()).then_some(import));
+    }
+    Ok(found)
 }
 
 /// The imports behind one bundle.

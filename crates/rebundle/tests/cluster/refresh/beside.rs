@@ -96,3 +96,30 @@ fn a_last_bundle_keeps_the_fix_that_it_has_and_a_total_says_what_it_waits_for() 
         (rows(3300, 1, |_| 3), vec![(3299, 3300)])
     );
 }
+
+#[test]
+fn a_rerun_is_judged_by_the_rows_that_a_ceded_bundle_had_before_it_grew() {
+    for (kept, code) in [(5, 0), (0, 1)] {
+        let cluster = Cluster::start("--workers 2");
+        append(&cluster, "numbers", 0, 1020);
+        cluster.write("a.sql", "select block_number, n * 2 as n from numbers");
+        cluster.ok("run a.sql --into a");
+        cluster.write(
+            "fix.py",
+            format!(
+                "{GATE}import pyarrow.compute as pc\nBATCH_ROWS = 4096\n\ndef transform(batch):\n    \
+                 gate()\n    return batch.filter(pc.less(pc.bit_wise_and(batch['n'], 7), {kept}))\n"
+            ),
+        );
+        let _checks = [1, 2]
+            .map(|n| Gate::under(&cluster.path(format!("cluster/scratch/scheduler-{n}"))).open());
+        cluster.ok("run fix.py --from numbers --into a --blocks 1000:2000 --id fix --detach");
+        append(&cluster, "numbers", 1020, 2000);
+        cluster.ok(DAILY);
+        let _open = Gate::under(&cluster.path("cluster/scratch")).open();
+        cluster.run("wait fix").exits(code);
+        let is_kept = |it: &i64| code == 1 || it % 8 < kept;
+        let fixed = (1000..2000).filter(is_kept).map(|it| (it, it * (1 + i64::from(code))));
+        assert_eq!(cluster.numbers("a"), [rows(1000, 0, |_| 2), fixed.collect()].concat());
+    }
+}

@@ -123,3 +123,31 @@ fn a_resumed_run_does_not_bring_an_earlier_time_by_way_of_its_source() {
     cluster.run("wait stopped").exits(1).says("from later input");
     assert_eq!(cluster.numbers("t"), cluster.numbers("side"));
 }
+
+#[test]
+fn a_total_gives_up_the_rows_of_a_reorg_that_its_source_has_followed() {
+    let cluster = Cluster::start("");
+    super::append(&cluster, "numbers", 0, 2100);
+    cluster.write("a.sql", "select block_number, n from numbers");
+    cluster.ok("run a.sql --into early");
+    super::append(&cluster, "numbers", 2100, 3300);
+    cluster.ok("run a.sql --into a");
+    let total = |source| format!("select n % 1 as kind, count(*) as size from {source} group by 1");
+    cluster.write("total.sql", total("a"));
+    cluster.ok("run total.sql --into total");
+
+    let fork = "select value as block_number, -value as n from range(2100, 2150)";
+    cluster.ok(&format!("query '{fork}' --out fork.parquet"));
+    cluster.ok("import numbers fork.parquet --from-block 2100 --blocks 2100:2150 --replace");
+    cluster.ok("refresh a");
+    // After an undo, it no longer answers for its import.
+    cluster.write("b.sql", "select block_number, n + 1 as n from numbers");
+    cluster.ok("run b.sql --into a --id slip");
+    cluster.ok("rollback slip");
+    super::append(&cluster, "numbers", 2150, 3400);
+
+    cluster.write("early.sql", total("early"));
+    cluster.run("run early.sql --into total").exits(2).says("has fewer rows of `numbers`");
+    cluster.ok("run total.sql --into total");
+    assert_eq!(cluster.ok("query --csv 'select size from total'").stdout, "size\n2150\n");
+}
