@@ -53,7 +53,9 @@ pub async fn record_hashes(
     let record = |bundles| {
         let question = block_hashes::question(import, bundles, new);
         let asked = read_chains((shared, ledger), (keys.clone(), asker.clone()), question);
-        async move { shared.inbox.independent_commands(block_hashes::batches(id, stamps, asked.await?)).await }
+        async move {
+            shared.inbox.independent_commands(block_hashes::batches(id, stamps, asked.await?)).await
+        }
     };
     let pages = stream::iter(block_hashes::pages(import, stamps)).map(Ok);
     pages.try_for_each_concurrent(PAGES_AT_ONCE, record).await

@@ -32,6 +32,7 @@ EXCUSES = {
     "import refused": r"$^",
     "publish refused": r"not finished writing|lacks blocks|may lack rows|changed in the meantime|were retracted",
 }
+LAGS = re.compile(r"(?:(is on an earlier fork than)|has fewer rows of) .* in blocks (\d+):")
 STOPPED = re.compile(r"run `(\w+)` has (?:put another function|not replaced)")
 
 
@@ -257,12 +258,9 @@ class PipelineCheck(Check):
                     self.fault("A11", f"{what} failed: {cause} {detail}")
                 elif spec.get("flawed") is None or not re.search("check|unique|key", cause):
                     self.excuse(f"{noun} failed", f"{cause} {detail}", what)
-            for view in self.seen[run][-1:] if spec["op"] == "refresh" else []:
-                for why in (
-                    [view["error"], *(it["blocked_by"] for it in view["tables"])]
-                    if view["state"] == "failed"
-                    else []
-                ):
+            failures = [it for it in self.seen[run] if it["state"] == "failed"]
+            for view in failures[-1:] if spec["op"] == "refresh" else []:
+                for why in [view["error"], *(it["blocked_by"] for it in view["tables"])]:
                     if why:
                         self.excuse("blocked", why["message"], what)
                     if (stopped := why and STOPPED.search(why["message"])) and self.done_at(
@@ -281,9 +279,29 @@ class PipelineCheck(Check):
             )
         for it in self.ops["import"] + self.ops["publish"]:
             if it["code"] not in (0, 3, 4) and not (
-                it["op"] == "publish" and "there is no table" in it["err"]
+                it["op"] == "publish" and ("there is no table" in it["err"] or self.may_lag(it))
             ):
                 self.excuse(f"{it['op']} refused", it["err"], f"{it['args']} at {it['t0']}")
+
+    def may_lag(self, publish: Entry) -> bool:
+        """Whether it was refused for the blocks of a reorg or an append that its table's input may have missed."""
+        found, space = LAGS.search(publish["err"]), publish["space"]
+        run = next(
+            it for it in self.spec.values() if f"{space}.{it.get('into')}" == publish["args"][1]
+        )
+        source, t0 = SOURCE[run["table"]], run["t0"]
+        undos = [it for name in above(source) for it in self.undos[space, name] if it["t0"] < t0]
+        refreshes = [it["t0"] for it in self.refreshes[space, source] if it["done"] < t0]
+        # An undo may put back rows of any age.
+        followed_until = t0 if source == "logs" else 0 if undos else max(refreshes, default=0)
+        return found is not None and any(
+            it["is_reorg"] and it["forks"][-1][0] <= int(found[2])
+            if found[1]
+            else int(found[2]) < it["end"]
+            for it in self.ops["version"]
+            if (it["space"], it["table"]) == (space, "logs")
+            if it["t1"] > followed_until and it["t0"] < publish["t1"]
+        )
 
     # Reads
 

@@ -84,6 +84,10 @@ def forgeries() -> Iterator[Forgery]:
             {"run": run, "state": "failed", "error": {"message": "for no reason"}, "tables": []}
         )
 
+    def needless_refusal(c: PipelineCheck) -> None:
+        error = "`new` is on an earlier fork than `old` in blocks 1000:2000"
+        first(c.ops["publish"], lambda it: it["code"] == 0).update(code=2, err=error)
+
     yield "P1", "a doubled row", lambda c: add(last(c, "plain")[3], 2)
     yield "P1", "a lost bundle", lambda c: last(c, "priced").pop(5)
     yield "P1", "two runs in a bundle", lambda c: last(c, "plain").append([0, "other", 1, 1, 1, 0])
@@ -131,6 +135,7 @@ def forgeries() -> Iterator[Forgery]:
         lambda c: first(c.ops["refresh"], lambda it: it["code"] == 0).update(code=3),
     )
     yield "A11", "a refresh fails for no documented cause", blocked
+    yield "A11", "a publish is refused for a fork that never was", needless_refusal
     yield "A11", "a command hangs", lambda c: done(c).update(code=None)
     yield (
         "L12",

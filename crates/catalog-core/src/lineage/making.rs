@@ -26,6 +26,13 @@ pub struct Source {
     pub is_whole: bool,
 }
 
+impl Source {
+    /// The last table that was published over it, or else itself.
+    pub fn successor(self, records: &dyn Records) -> Result<Self> {
+        Ok(Self { id: succession::line(records, self.id)?.pop().unwrap_or(self.id), ..self })
+    }
+}
+
 /// How some rows were made, or would be.
 #[derive(Clone, Debug, Default)]
 pub struct Making {

@@ -9,7 +9,6 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::lineage::ingredients;
 use crate::lineage::provenance::{self, followed};
-use crate::lineage::sets::blocks_before;
 use crate::state::censuses::Stamps;
 use crate::state::long_reads::long_read;
 use crate::state::provenance::{Imports, Provenance, State, Voids};
@@ -206,35 +205,6 @@ pub(crate) fn since<'a>(
         })?);
     }
     Ok(found.into())
-}
-
-/// Those [since] some `earlier` states that a `later` one of the same import was read after.
-pub(crate) fn between<'a>(
-    records: &dyn Records,
-    earlier: impl IntoIterator<Item = State<'a>>,
-    later @ (import, stamps): State,
-    bundles: &BundleSet,
-) -> Result<BlockSet> {
-    let mut found = BlockSet::default();
-    for read in earlier.into_iter().filter(|it| it.0 == import) {
-        for bundle in read.1.within(bundles).bundles().iter() {
-            // Where it has no rows left, the bundle in which they end shows what it has seen.
-            let until = stamps.within(&blocks_before(bundle.blocks().end).bundles()).bundles();
-            let Some(last) = until.ranges().last().map(|it| BundleId::of_block(it.end - 1)) else {
-                continue;
-            };
-            let all = Retractions::load(records, import)?;
-            let unseen = all.after(last, census(records, later, last)?.as_ref());
-            for (at, it) in all.after(bundle, census(records, read, bundle)?.as_ref()) {
-                let is_seen =
-                    it.blocks.start < last.blocks().end && unseen.iter().all(|it| it.0 != at);
-                if it.is_declared() && is_seen {
-                    found = found.union(&it.taken().intersection(&bundle.blocks().into()));
-                }
-            }
-        }
-    }
-    Ok(found)
 }
 
 /// The blocks of a bundle that were retracted from the `heir` of an import since it had the rows that were `read`.

@@ -1,11 +1,14 @@
 //! A derived source may not give fewer of an import's rows than a bundle had, unless the import itself gave
 //! them up.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use rebundle_model::{BlockSet, BundleId, TableId};
 
 use super::reasons::Remedy;
 use super::rule::Replacement;
+use crate::lineage::making::Source;
 use crate::lineage::retracted;
 use crate::lineage::sets::united;
 use crate::state::keys;
@@ -50,13 +53,15 @@ impl Replacement {
         bundle: BundleId,
     ) -> Result<Option<Fewer>> {
         let own = lag.stamps.at(bundle).map(|it| it.census);
-        let sources = self.sources.as_ref().filter(|all| all.iter().any(|it| it.id == lag.source));
-        let mut read = self.new.behind.all_imports().filter(|it| self.are_one(it.0, lag.import));
         // The bundle may have had more rows by another way than this source, as it will again.
-        let has_its_place = sources.is_some_and(|all| {
-            self.new.making.keeps_sources(all)
-                || read.any(|it| it.3.at(bundle).is_some_and(|it| Some(it.census) != own))
-        });
+        let has_place_among = |all: &BTreeSet<Source>| {
+            let mut read =
+                self.new.behind.all_imports().filter(|it| self.are_one(it.0, lag.import));
+            all.iter().any(|it| it.id == lag.source)
+                && (self.new.making.keeps_sources(all)
+                    || read.any(|it| it.3.at(bundle).is_some_and(|it| Some(it.census) != own)))
+        };
+        let has_its_place = self.sources.as_ref().is_some_and(has_place_among);
         if has_its_place && !lag.outdated.contains(bundle) {
             return Ok(None);
         }
@@ -86,13 +91,21 @@ impl Replacement {
         if let Some((import, stamps)) = lag.present.as_ref().filter(|_| !blocks.is_empty()) {
             blocks = blocks.intersection(&fewer_than((*import, stamps))?);
         }
-        // Its own source may have followed one reorg, and not yet the next. Another must show that it has.
-        let (held, bundles) = (held.iter().copied(), &blocks.bundles());
-        blocks = blocks.difference(&match has_its_place {
-            true => retracted::since(records, held, bundles)?,
-            false => retracted::between(records, held, (lag.import, &lag.stamps), bundles)?,
-        });
+        // Its own source may have followed one reorg, and not yet what came next, also if it has had a run undone.
+        // Nothing shows that of another.
+        if !blocks.is_empty() && has_place_among(&self.former_sources(records)?) {
+            blocks = blocks.difference(&retracted::since(
+                records,
+                held.iter().copied(),
+                &blocks.bundles(),
+            )?);
+        }
         Ok(blocks.hull().map(|it| Fewer { remedy: self.remedy(lag), blocks: it.into() }))
+    }
+
+    /// Those of the old rows, or the tables that were published over them.
+    fn former_sources(&self, records: &dyn Records) -> Result<BTreeSet<Source>> {
+        self.read_before.keys().map(|it| it.successor(records)).collect()
     }
 
     /// Whether an import that is behind the `new` rows is the `old` one, or is declared to be.

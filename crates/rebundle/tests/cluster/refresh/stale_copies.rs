@@ -125,7 +125,7 @@ fn a_resumed_run_does_not_bring_an_earlier_time_by_way_of_its_source() {
 }
 
 #[test]
-fn a_total_gives_up_the_rows_of_a_reorg_that_its_source_has_followed() {
+fn a_total_gives_up_retracted_rows_though_its_own_source_has_had_an_undo() {
     let cluster = Cluster::start("");
     super::append(&cluster, "numbers", 0, 2100);
     cluster.write("a.sql", "select block_number, n from numbers");
