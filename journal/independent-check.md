@@ -143,7 +143,16 @@ Someone who had not written the changes ran it again, without the forged records
 The late placing and both losses by `publish` no longer repeat. Trials by hand found [an early read that grew old](settling.md), and [totals that lost ranges of blocks](bugs/total-loses-ranges-of-blocks.md).
 
 With those mended, all six loads ran on a test build of 4d5eada0 and the stand-in. `reruns` 9211, `pages` 9266, `wide` 9290, `projects` 9274 and `stages` 9218 held.
-**`pipelines` 9244 did not.** It had no wrong row, but three refusals that the checker calls needless, and they are not diagnosed:
+**`pipelines` 9244 did not.** It had no wrong row, but three refusals that the checker called needless. The seed does not fix the timing, and held when it was played again.
+Without faults a load makes more calls, and 9246 and 9247 showed them all within 200 s each.
 
-- A refresh, and later a run, of a total was refused since its source had fewer of an import's rows in blocks 36210:36320 than the total was made from.
-- A publish was refused since the new table was on an earlier fork.
+| Refusal | Cause | At fault |
+|---|---|---|
+| A total's source has fewer of an import's rows than the total was made from | The source had followed a reorg, but not the next append. That is excused for a table's own source, and it stopped counting as that once it had a run undone | The product. A refresh failed too, if appends came after both its pins |
+| A publish is on an earlier fork, or has fewer rows | The old table was refreshed while the new one was made. The publish would have lost that | The checker. It now allows this only if such a version came after the new table's input was last fresh, and a forgery tests that |
+
+The first fix excused any source whose census had seen the retraction. That fails where the retraction removed a whole bundle, which leaves no census.
+
+The checker had also looked only at the status that was asked for last. So it missed a failed refresh whenever someone had polled it meanwhile, as in 9246. It now judges every failure.
+
+By hand, one kill of the process that checks a function had blocked a refresh. Such a check now gets three tries.

@@ -97,15 +97,20 @@ Each figure is one run, on eight cores of a loaded machine. Every table's rows w
 With 128, the refresh got 28 runs at a time, and 44 tables still lacked their new blocks when the reruns ended. With 256, all had them after 12 s. But the command returned only after the reruns had ended, and their
 fix had caught up. The likely cause is that the refresh asked the busy core about each run in turn. It now asks about all at once, which has not been timed. Nor have 100 tables of 144,000.
 
+## Eleven more seeds
+
+Of the oracle's seeds 2000000200 to 2000002199, eleven failed. None showed a wrong row that `stale` did not list. Each is now a named test.
+
+| Seeds, less 2,000,000,000 | What happened | At fault |
+|---|---|---|
+| 215, 887, 1443, 1629, 1689, 1835, 2037, 2161 | Only an import that a table, or one above it, reads whole had a reorg. That change waits for the rerun, like any other to such an import | The judge, which gave all tables one version. It now wants the latest of all that is read by the bundle. What is read whole may be older only behind a bundle that the refresh left alone |
+| 431, 2010 | A rerun's only bundle grew beside it. The shrink guard counted the new rows against it, and refused | The product. See below |
+| 1121 | After a reorg, fewer bundles of an import were read whole. So it seemed to go, and another import seemed its second export | The product. Retracted bundles are no longer missed |
+
+**What a ceded bundle counts for.** The first idea was to count it on neither side, as a newer run's bundle is. But a ceded bundle does get the run's function, from a refresh whose guard
+judges only the whole table. A typo over `--blocks` of one bundle would then have emptied it. So only its growth since the run's open is left out.
+
 ## Open
-
-Of the oracle's seeds 2000000200 to 2000002199, eleven fail. None shows a wrong row that `stale` does not list.
-
-| Seeds, less 2,000,000,000 | What happens |
-|---|---|
-| 215, 887, 1443, 1629, 1689, 1835, 2037, 2161 | Only an import that a table reads whole has a reorg. The table waits for the rerun, as for any change to such an import, and the judge wants it at once. The judge should ask only about the imports that it reads by bundle |
-| 431, 2010 | A rerun's only bundle grows beside it. The shrink guard counts the grown rows, though the rerun cedes them, and refuses. `shrink::release` should count a ceded bundle on neither side |
-| 1121 | After a reorg, a refresh is refused for losing rows to what may be a second export |
 
 The simulator's seeds 100 to 2099 with refreshes hold, under a judge that wants a rerun's function in each ceded bundle, and counts a served table's rounds itself.
 Its seed 7101212 with appends fails. A rerun cedes a bundle, an older run writes it, and a refresh then rightly gives it the rerun's function. The judge allows that only straight after the ceding.
