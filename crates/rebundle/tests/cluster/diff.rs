@@ -71,6 +71,28 @@ fn a_diff_counts_and_samples_rows_and_leaves_nothing_behind() {
 }
 
 #[test]
+fn no_diff_is_shown_as_a_write() {
+    let cluster = with_numbers("", 2);
+    std::fs::create_dir(cluster.path("p")).unwrap();
+    cluster.write("p/t.sql", DOUBLE);
+    cluster.ok("apply p");
+    cluster.ok("run triple.sql --into t --diff");
+    cluster.write("p/t.sql", "select block_number, n * 3 as n from numbers");
+    cluster.ok("apply p --stage pr --diff");
+    let list = cluster.ok("runs").stdout;
+    let diffs = Vec::from_iter(list.lines().filter(|it| it.contains(" diff of t ")));
+    assert_eq!(diffs.len(), 2, "{list}");
+    for line in diffs {
+        assert!(line.contains(" +19 -19 "), "{list}");
+        let run = line.split(' ').next().unwrap();
+        let shown = cluster.ok(&format!("status {run} --bundles")).stdout;
+        assert!(shown.contains("t, which it does not change"), "{shown}");
+        assert!(shown.contains("2 compared") && !shown.contains("committed"), "{shown}");
+        assert!(!cluster.ok(&format!("cancel {run}")).stdout.contains("rollback"));
+    }
+}
+
+#[test]
 fn a_diff_reports_the_checks_that_would_fail_and_adds_none() {
     let cluster = with_numbers("", 3);
     cluster.ok("run double.sql --into t --unique block_number");
@@ -181,8 +203,12 @@ fn a_diff_leaves_out_the_columns_that_only_stamp_the_time() {
 fn a_diff_and_its_run_count_the_bundles_that_a_reorg_has_orphaned() {
     let cluster = with_numbers("", 4);
     cluster.ok("run double.sql --into t");
+    let sparse = "select * from numbers where block_number < 3000";
+    cluster.write("sparse.sql", sparse);
+    cluster.ok("run sparse.sql --into sparse");
     std::fs::create_dir(cluster.path("none")).unwrap();
     cluster.ok("import numbers none --from-block 2000 --replace");
+    assert_eq!(counts(&diff(&cluster, sparse, "sparse")), [0, 10, 1]);
     assert_eq!(counts(&diff(&cluster, DOUBLE, "t --blocks 0:2000")), [0, 0, 0]);
     assert_eq!(counts(&diff(&cluster, DOUBLE, "t --id d")), [0, 20, 2]);
     assert!(cluster.ok("wait d").stdout.contains("2 of 4"));

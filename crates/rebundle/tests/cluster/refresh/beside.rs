@@ -3,7 +3,7 @@
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::refresh::{RefreshStatus, StaleRange, TableState};
 use rebundle_model::api::runs::RunState;
-use rebundle_testkit::{Cluster, GATE, Gate};
+use rebundle_testkit::{Cluster, GATE, Gate, eventually};
 use rustix::process::Signal;
 
 use super::{DAILY, append, stale};
@@ -68,6 +68,43 @@ fn new_blocks_get_the_standing_function_at_once_and_the_fix_before_its_run_exits
 }
 
 #[test]
+fn a_cancel_ends_no_other_refresh_and_the_work_stops_with_the_last() {
+    const ALL: [&str; 3] = ["first", "second", "third"];
+    for cancelled in [&["first", "second"][..], &["third", "first", "second"]] {
+        let (cluster, gate) = with_a_rerun(2);
+        let status = |id| cluster.json::<RefreshStatus>(&format!("status {id}"));
+        append(&cluster, "numbers", 2500, 2800);
+        for id in ALL {
+            cluster.ok(&format!("{DAILY} --id {id}"));
+        }
+        eventually("the later ones have handed over", || {
+            let heirs = ["second", "third"].map(|id| status(id).continued_by);
+            if heirs.iter().all(Option::is_some) { Ok(()) } else { Err(heirs) }
+        });
+        for (index, id) in cancelled.iter().enumerate() {
+            cluster.ok(&format!("cancel {id}"));
+            cluster.run(&format!("wait {id}")).exits(1);
+            for other in ALL {
+                let is_cancelled = cancelled[..=index].contains(&other);
+                let due = if is_cancelled { RunState::Cancelled } else { RunState::Running };
+                assert_eq!(status(other).state, due, "{other}, after cancelling {id}");
+            }
+        }
+        let first = status("first");
+        cluster.signal(cluster.active(Role::Scheduler), Signal::KILL);
+        let _open = gate.open();
+        cluster.ok("wait fix");
+        if cancelled.contains(&"third") {
+            assert_eq!(cluster.numbers("b"), rows(2800, 1, |_| 2));
+        } else {
+            cluster.ok("wait third");
+            assert_eq!(cluster.numbers("b"), rows(2800, 1, |_| 3));
+        }
+        assert_eq!((status("first"), status("second").state), (first, RunState::Cancelled));
+    }
+}
+
+#[test]
 fn a_last_bundle_keeps_the_fix_that_it_has_and_a_total_says_what_it_waits_for() {
     let (cluster, gate) = with_a_rerun(0);
     cluster.write(
@@ -95,4 +132,31 @@ fn a_last_bundle_keeps_the_fix_that_it_has_and_a_total_says_what_it_waits_for() 
         (cluster.numbers("b"), cluster.numbers("total")),
         (rows(3300, 1, |_| 3), vec![(3299, 3300)])
     );
+}
+
+#[test]
+fn a_rerun_is_judged_by_the_rows_that_a_ceded_bundle_had_before_it_grew() {
+    for (kept, code) in [(5, 0), (0, 1)] {
+        let cluster = Cluster::start("--workers 2");
+        append(&cluster, "numbers", 0, 1020);
+        cluster.write("a.sql", "select block_number, n * 2 as n from numbers");
+        cluster.ok("run a.sql --into a");
+        cluster.write(
+            "fix.py",
+            format!(
+                "{GATE}import pyarrow.compute as pc\nBATCH_ROWS = 4096\n\ndef transform(batch):\n    \
+                 gate()\n    return batch.filter(pc.less(pc.bit_wise_and(batch['n'], 7), {kept}))\n"
+            ),
+        );
+        let _checks = [1, 2]
+            .map(|n| Gate::under(&cluster.path(format!("cluster/scratch/scheduler-{n}"))).open());
+        cluster.ok("run fix.py --from numbers --into a --blocks 1000:2000 --id fix --detach");
+        append(&cluster, "numbers", 1020, 2000);
+        cluster.ok(DAILY);
+        let _open = Gate::under(&cluster.path("cluster/scratch")).open();
+        cluster.run("wait fix").exits(code);
+        let is_kept = |it: &i64| code == 1 || it % 8 < kept;
+        let fixed = (1000..2000).filter(is_kept).map(|it| (it, it * (1 + i64::from(code))));
+        assert_eq!(cluster.numbers("a"), [rows(1000, 0, |_| 2), fixed.collect()].concat());
+    }
 }
