@@ -72,6 +72,26 @@ The oracle's first 300 histories showed two:
 A third showed in a test of the core. "An import that is still read keeps its chain", meant for a union's shortened arm, let a table of two chains in
 different bundles pass to the comparison. That now holds only where the import itself has lost the bundle.
 
+## Counts speak only along a line
+
+A later 30,000 histories showed a third: *a stale table with its import's counts has its rows.* Rule 2 proves that from one version to the next, and
+`--replace`, `restore` and `--from-block` are its exceptions. Four commands were enough: import placeholders, copy them, `--replace` them, and move a sound table to the copy.
+
+| Option | Verdict |
+|---|---|
+| Any stale bundle of a changed import is outdated | Every fix would wait for a refresh after each append, since that changes the last bundle |
+| Each census names its parent | Exact, but a bundle may have a thousand, and a commit would walk them |
+| Count an import's replacements and restores | One `--replace` of old blocks would refuse a fix after the next append |
+| **Each census names the first of its line, and a restore lists those that it undid** | Chosen, and the only one built |
+
+`lineage/counted.rs` compares counts within a line. Otherwise every block with rows may be lacking. Censuses of earlier formats are each a line of their own.
+Other values after a reorg only make a source outdated: the guard of forks already refuses them in a newer fork's place, and has its own override.
+
+Two more rules became stricter:
+
+- **An edit answers for every state that the bundle had.** A source that has not changed was taken to have given the least of them. But an edit can turn a union of a stale copy and its import into their join.
+- **A declaration that comes after a run's open frees only the bundles whose files are still the import's.** Checking every run against the present files was rejected: a reorg in the middle of a long fix would fail its last bundle.
+
 ## What it costs
 
 - A move to another export that changes any value needs `--replaces`. So does every total that grows by it.

@@ -101,5 +101,16 @@ A run records its *ingredients*: a hash of each function, lookup version and imp
 retractions. Where a retraction has reached a bundle and the ingredients are the same, only the chain can have taken rows away, so that loss is excused.
 Otherwise only the censuses can excuse rows: all of a bundle with no input left, or one for each retracted row where there was one for each.
 
-One window remains. If the older run starts while the first release is on its way, or goes on after a release that left nothing to hold back, the
-sealed jobs are still judged one by one. Those that fail keep the older run's rows.
+## An older run that commits after the release
+
+The older run may start while the first release is on its way, or go on after a release that left nothing to hold back. The sealed jobs were then judged
+one by one, against the rows promised for all of them. So a run that had promised 20 rows emptied one bundle of 100, and failed only at the next.
+
+| Option | Verdict |
+|---|---|
+| Take sealed jobs back, and release again | A sealed job may be on its way to the catalog, so that changes the protocol |
+| Refuse any swap that shrinks rows which the release did not count | A sound fix that follows a running one may empty a bundle |
+| **Judge such a swap with all the rows that its run has yet to replace** | Chosen, and the only one built |
+
+The guard records the table's version at each release, so no other swap reads anything more. Rows that a refresh has put there are left out: it adds a few
+to a table whose rerun has promised barely a tenth. If the release came early, the catalog knows only part of the run's rows, and may refuse such a bundle of a sound run.
