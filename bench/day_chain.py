@@ -43,6 +43,7 @@ class DayChain:
     heat: int
     """One bundle has this many times the mean."""
     prices: int
+    form: str = "binary"
 
     @property
     def hot_index(self) -> int:
@@ -61,18 +62,19 @@ class DayChain:
     def write_bundle(self, index: int, out: Path) -> None:
         frames = self.frames(mainnet.Bundle(self.seed, index, self.mean_rows), index)
         for table, rows in frames.items():
-            history.write(rows, "binary", self.file(out, table, index))
+            history.write(rows, self.form, self.file(out, table, index))
 
     def write_part(self, part: int, out: Path) -> None:
         frames = self.frames(b := Part(self, part), self.hot_index)
         frames["blocks"] = frames["blocks"].filter(pl.col("block_number").is_in(b.blocks))
         for table, rows in frames.items():
-            history.write(rows, "binary", out / f"{table}.{part:04}.part")
+            history.write(rows, self.form, out / f"{table}.{part:04}.part")
 
     def join_parts(self, table: str, out: Path) -> None:
         parts, file = sorted(out.glob(f"{table}.*.part")), self.file(out, table, self.hot_index)
         each = max(1, ROW_GROUP // pq.read_metadata(parts[0]).num_rows)
-        with pq.ParquetWriter(file, pq.read_schema(parts[0]), compression="lz4") as writer:
+        codec = {"hex": "snappy", "zstd": "zstd"}.get(self.form, "lz4")
+        with pq.ParquetWriter(file, pq.read_schema(parts[0]), compression=codec) as writer:
             for at in range(0, len(parts), each):
                 writer.write_table(pa.concat_tables(map(pq.read_table, parts[at : at + each])))
         for part in parts:
@@ -116,7 +118,7 @@ class DayChain:
     def written(self, cache: Path) -> Path:
         """Has a folder for each table, and a file for each lookup. Processes may share a cache."""
         code = [__file__, mainnet.__file__, ledger.__file__, protocols.__file__]
-        size = f"{self.seed}-{self.bundles}x{self.mean_rows}-{self.heat}-{self.prices}"
+        size = f"{self.seed}-{self.bundles}x{self.mean_rows}-{self.heat}-{self.prices}-{self.form}"
         folder = cache / f"day-{size}-{history.fingerprint(*map(Path, code))}"
         cache.mkdir(parents=True, exist_ok=True)
         with (cache / "day.lock").open("w") as lock:

@@ -29,9 +29,10 @@ import pyarrow.parquet as pq
 import python_peer
 import report
 import sets
+from day_chain import DayChain
 from polars_peer import Rows, Run
 from report import BASELINE, OURS
-from work import RELEASE, WORKS, A, C, Job, Sources, Timing, bundles, named_by
+from work import RELEASE, TABLES, WORKS, A, C, Job, Sources, Timing, bundles, named_by
 
 PEERS = {"polars": list(WORKS), "polars-fused": ["dozen"], "spark": ["A", "B"]}
 C_DEFAULTS = "C-defaults"
@@ -63,7 +64,7 @@ def arguments() -> argparse.Namespace:
         nargs="*",
         choices=WAYS,
         default=["rerun"],
-        help="for SQL sets, beside a first run",
+        help="for SQL sets, beside a first run; the dozen has only reruns",
     )
     add("--stagger", type=float, default=SUBMIT_SHARE, help="of a run, for `staggered` submits")
     add("--quick", action="store_true", help=f"on the idlest cores, with the defaults {QUICK}")
@@ -81,6 +82,11 @@ def arguments() -> argparse.Namespace:
         help=f"logs in a bundle; None is {MEAN_ROWS}, or {history.MEAN_ROWS} for a set",
     )
     add("--hot-share", type=float, default=0.015, help="of bundles that hold 40 times the mean")
+    add(
+        "--heat",
+        type=int,
+        help="sets get the day's chain, with a bundle of this many times the mean",
+    )
     add("--cores", type=int, default=8, help="how many are measured; the store gets the rest")
     add("--binary", type=Path, default=RELEASE / "rebundle", help="the rebundle to time")
     add("--baseline", type=Path, help="another rebundle, to alternate with on all but C")
@@ -199,6 +205,15 @@ def alternate(
     return timings
 
 
+def set_sources(args: argparse.Namespace, form: str, tables: set[str]) -> Sources:
+    cache = args.scratch / "rebundle-bench"
+    size = args.bundles or history.BUNDLES, args.mean_rows or history.MEAN_ROWS
+    if not args.heat:
+        return history.History(cache, args.seed, *size).sources(form, tables)
+    folder = DayChain(args.seed, *size, args.heat, prices=0, form=form).written(cache)
+    return {table: folder / table for table in TABLES if table in tables}
+
+
 def start_peer(
     name: str, sources: Sources, cores: set[int], rows: Rows
 ) -> contextlib.AbstractContextManager[Run]:
@@ -275,16 +290,17 @@ class Bench:
                 peers = {name: run for name, run in started.items() if work in PEERS[name]}
                 jobs = [with_defaults(C, chain.folder)] if work == C_DEFAULTS else WORKS[work]
                 engines = self.engines(peers, baseline=not jobs[0].is_python)
+                if work == "dozen" and "rerun" in self.args.ways:
+                    for name, nodes in self.clusters.items():
+                        engines[f"{name} rerun"] = functools.partial(nodes.time, rerun=True)
                 self.time(work, jobs, sources, engines, chain.check)
         shutil.rmtree(chain.folder)
 
     def sets(self, form: str, works: list[sets.Work]) -> None:
         args = self.args
-        size = args.bundles or history.BUNDLES, args.mean_rows or history.MEAN_ROWS
-        chain = history.History(args.scratch / "rebundle-bench", args.seed, *size)
         jobs = {work: work.jobs(self.scratch) for work in works}
         tables = {table for each in jobs.values() for job in each for table in job.sources}
-        sources = chain.sources(form, tables)
+        sources = set_sources(args, form, tables)
         wanted = {work: work.peers(args.peers) for work in works}
         names = list(dict.fromkeys(name for each in wanted.values() for name in each))
         source = self.source(sources, names, functools.partial(sets.rows, form))
