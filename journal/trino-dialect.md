@@ -62,6 +62,8 @@ in hex. 52 seeds ran before the changes under *What it costs*, and 28 after.
 script, such as `m²`, and any that was not plain base 64. Each is now read as Java reads it, and 58 such values have Trino's answers. The test for hex had also missed `0X1p3`, which was null and is 8.
 The one query that was refused for another reason than its block column had [two ordered `array_agg`s](bugs/ordered-aggregates-have-no-plan.md).
 
+After these and the shortcuts below, 1,620 queries on six new seeds gave no wrong answer, and none failed here alone. Nor did 1,084 that had two ordered `array_agg`s, or random arithmetic under `TRY`. The 20,000 were not run again.
+
 **A null hash as a group's or a window's only key still fails its bundle,** in both dialects, with a hint. It is [the check](per-bundle.md#hashes) that keeps each bundle from giving a group of its own.
 Only stages can answer such a query, and they are chosen before any hash is read. Choosing them whenever a hash may be null would make every group by transaction shuffle all history at each refresh.
 The right rule needs the index of hashes to record nulls, the function's own keys to be computed in those bundles, and the submit to be planned again. That changes a stored record and five crates, and was not built.

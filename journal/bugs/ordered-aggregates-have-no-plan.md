@@ -1,6 +1,6 @@
 # Two ordered `array_agg`s had no plan
 
-**Found by:** The generator of Trino queries, once in 20,000. With two such calls in every group, it was three in about a thousand.
+**Found by:** The generator of Trino queries, once in 20,000. With two such calls in every group, it was three in 1,935.
 
 **How it showed:** A run was refused with "no plan was found", while `query` answered. One call's order was a constant, or followed from the group's keys.
 The default dialect did the same with `DESC NULLS LAST`.
