@@ -19,13 +19,13 @@ No history has `--chain` or `--keep-from`. `script/cases.rs` has 39 cases of rul
 
 ## Excuses that remain
 
-- The user's word is true: a declaration, a range in a name, `--blocks`, `--allow-missing-shards`, and what `--replace`, `--from-block` or `restore` took from an import.
+- The user's word is true: a declaration, a range in a name, `--blocks`, `--allow-missing-shards`, what `--replace`, `--from-block` or `restore` took from an import, and what `publish --allow-shrink` took from a source.
 - An export is whole when a bundle first reads it.
 - An update does not answer for what its own table lacked, nor for that table's lag.
 - An import behind a table may count as the one that is declared to replace it. No success is demanded then, nor after a retraction in that bundle or an earlier one, nor where sources end apart.
+- A source that is stale may be refused after a `--replace` or `restore` of its import, whatever its rows are.
 - A run may leave a bundle that a retraction has emptied, and may cut where any of its imports' rows end.
 - A source does not answer for a move that came after an edit, its own or one above it. `judge/moves.rs` states that as the product does.
-- An edit on the very rows that were read before is free if one import is behind them, also in two versions.
 - The refresh oracle keeps `is_cut_off` and `has_lost_its_claim`. They excuse a blocked refresh, and never a row.
 
 ## What it found
@@ -79,23 +79,47 @@ A second batch, from 131,000,000, had those fixes, and was stopped after about 2
 
 So 30,000 histories have not yet held on one build. Each batch has found a new kind of loss in about 6,000 seeds.
 
+## A third batch
+
+On 4d5eada0, the 30,000 seeds from 140,000,000 had 14 violations. Each now has a test.
+
+| Seeds, less 140,000,000 | Finding | State |
+|---|---|---|
+| 11800, 20567 | **A loss.** A copy with placeholders outlived its import's `--replace` or reorg, and passed for up to date by its counts. Written by hand, the same loss took four commands, also after a `restore` or a lake's update | Fixed. [Counts speak only along a line](replacing-a-bundle.md#counts-speak-only-along-a-line) |
+| 26983 | **A loss.** An edit turned the union of a stale copy and its import into their join. The judge had an excuse for just that, which an append happened to defeat | Fixed. The excuse is gone, which showed that 130024887 was a loss too |
+| 7495 | **A loss.** A stopped run on an export with a hole was freed by a later declaration, though the import had filled the hole | Fixed |
+| 23623 | The judge guessed the block at which a run was cut, and took the lowest that fits its rows | The judge's. It takes the highest, and judges the rows before that like any |
+| 1182, 7538, 28776 | After a reorg of one source, a rerun ended with another that was short anyway, and removed the table's last bundle. Without the reorg that is a gap | Fixed. It is a gap with the reorg too |
+| 3563 | A stale source behind an import that is declared to replace another was refused | The judge knows that rule now |
+| 3634, 23301, 25930 | A sparse import's overlapping append had an empty file, or the same bytes under a longer name, and lost what its names vouched for | Fixed |
+| 5341, 22075 | An overlap was compared without those files of its export that are passed over | Fixed |
+
+New seeds from 150,000,000 were played while those were mended, each on the build of its time.
+
+| Seeds, less 150,000,000 | Finding | State |
+|---|---|---|
+| 9585 | **A loss.** A source with a skipped bundle was read as empty there, since an import behind it had had a reorg and the table had another arm's rows. But no source carried that arm | Fixed. It is a gap |
+| 4799, 5913, 6419 | More overlapping appends | They hold since the fixes above |
+| 4007 | A `--from-block` whose files have neither rows nor ranges ends its source there | The judge's. Corrected |
+| 9558, 34963 | The judge had excused the refusal of any retracted file. Once it demanded that an append pass over one, it demanded that of parts too | The judge's. A file that is called a part counts as a shard |
+| 24052 | A run removed a bundle whose only rows were retracted, while another arm had none | The judge's. Corrected |
+| 25596 | A source moved to an equal export, and followed its `--replace`. That is the user's word | The judge's. Corrected |
+| 30963 | A table followed a source that had lost rows by `publish --allow-shrink`. So is that | The judge's. Corrected |
+
+Of the 27 seeds that the earlier tables leave open or unexamined, 25 held by then. In 130010073 an overlapping append spanned a hole without rows, which is fixed.
+In 102006376 the player resumed a run whose hint asks for a new one.
+
 ## Open
 
-On 4d5eada0, the 30,000 seeds from 140,000,000 have 14 violations. The eight that are no refusals were replayed, but none is diagnosed, and none has a test.
+No seed is known to fail. But about 35,000 new seeds were played on three builds, and not on the last, and they still showed one loss and six mistakes of the judge.
 
-| Seeds, less 140,000,000 | History |
-|---|---|
-| 26983 | **A loss.** A copy of an export with a hole outlives that export's `--replace`. A union of both then becomes their join |
-| 11800 | **A loss.** A copy of an export with placeholders outlives its `--replace`. That import is declared to replace another, whose table then moves to the copy |
-| 7495 | **A loss.** A cancelled run with `--allow-shrink` on an export with a hole is resumed, after the import was declared to replace a dropped one |
-| 20567 | **A loss.** After `--complete`, reorgs bring placeholders and lose a file, and a join becomes a left join |
-| 23623 | **A loss.** A move to an export with a lost shard cuts a left join short, after both declarations |
-| 1182, 7538, 28776 | A run is done without its last bundle, after a reorg. The judge now excuses that only if the bundle would have no rows, so these may have been excused before |
-| 3563, 3634, 23301, 25930; 5341, 22075 | Plain runs and imports are refused |
+- A fix is refused while a source is stale after a `--replace`, `restore` or lake's compaction, even if the rows are the same. `refresh` lifts that.
+- A run that was opened on a declared import is not judged again when that import gains rows. The declaration was false then, but the judge would count it as a loss.
+- No history has a lake, `--chain`, `--keep-from` or `--allow-other-chain`. With that option, a stale source is judged by its counts alone.
 
 ## Two excuses, checked
 
 | Excuse | Finding | Now |
 |---|---|---|
-| The same sole input | It held for any number of imports, though only one import makes an edit free. And it hid those cases from the count of excused losses | It needs one import, and is counted. It covers several inputs, if all are the same |
+| The same sole input | It held for any number of imports, though only one import makes an edit free. And it hid those cases from the count of excused losses | It needed one import, and was counted. It still hid a loss, and is gone |
 | More than one edit since | Too wide and too narrow. Two edits excused a refusal with no move after them, and one edit before a move did not, if the move kept its text | The order of edits and moves is followed |

@@ -21,19 +21,22 @@ Every file was read for logic that is written twice. Nothing was moved elsewhere
 
 That took out about 630 lines, with no change to any test. The repairs of losses had added about 120 again when this table was counted.
 
-| Lines | 0.7.0 | Before | After |
-|---|--:|--:|--:|
-| Rule 1 | 3,280 | 2,136 | 2,050 |
-| Rule 3 | 688 | 1,026 | 991 |
-| Forks and retractions | 2,806 | 2,644 | 2,311 |
-| Undo, redo, publish, recipes and staleness | 4,473 | 4,248 | 3,927 |
-| Columns, checks, shrinking and staged files | 802 | 811 | 806 |
-| Shared by all | 436 | 364 | 633 |
-| All | 12,485 | 11,229 | 10,718 |
+| Lines | 0.7.0 | Before | After | 0.8.0 |
+|---|--:|--:|--:|--:|
+| Rule 1 | 3,280 | 2,136 | 2,050 | 2,408 |
+| Rule 3 | 688 | 1,026 | 991 | 994 |
+| Forks and retractions | 2,806 | 2,644 | 2,311 | 2,318 |
+| Undo, redo, publish, recipes and staleness | 4,473 | 4,248 | 3,927 | 3,958 |
+| Columns, checks, shrinking and staged files | 802 | 811 | 806 | 826 |
+| Shared by all | 436 | 364 | 633 | 635 |
+| All | 12,485 | 11,229 | 10,718 | 11,139 |
+
+Later repairs of losses added 421: the rule for totals, [lines of censuses](replacing-a-bundle.md#counts-speak-only-along-a-line) and late declarations are most of them.
+Each made a rule stricter, and none left code dead.
 
 ## What stands in the way
 
-That is 14%, and not a quarter. The estimate had counted on the rules, but they replaced only the first row, and added to the second. Over 4,700 lines answer questions that
+That is 11%, and not a quarter. The estimate had counted on the rules, but they replaced only the first row, and added to the second. Over 4,700 lines answer questions that
 no rule touches. `duplicates` finds no six lines twice in either folder. What could still go is behaviour:
 
 | Could go | Lines, about | Price |

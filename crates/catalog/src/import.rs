@@ -27,7 +27,7 @@ use rebundle_model::inspection::{
 };
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::table::SourceFile;
-use rebundle_model::{Problem, ProblemKind, TableId, TableName, layout, size};
+use rebundle_model::{BundleSet, Problem, ProblemKind, TableId, TableName, layout, size};
 use rebundle_node::settings::KeyPair;
 use rebundle_node::{Caller, Settings};
 use rebundle_sources::checksums::{self, Recorded};
@@ -150,6 +150,16 @@ async fn check_against(
     let plan =
         move |it: &dyn Records| censuses::plan(it, table.as_ref(), &coverage, recount, census);
     let (mut changed, stamps) = stored::read(&shared.state, plan).await?;
+    // A lake's snapshot is judged by its counts, so the files that it rewrites may have any values.
+    let [came, gone] = import.unshared(previous.as_ref());
+    if import.listing.files.iter().any(|it| it.origin.projection.is_some()) {
+        let came: HashSet<_> = came.iter().map(|it| (&it.key, it.version())).collect();
+        let gone = gone.iter().filter(|it| !came.contains(&(&it.key, it.version())));
+        let rewritten = BundleSet::covering(gone.map(|it| it.blocks));
+        changed
+            .iter_mut()
+            .for_each(|it| it.line = it.line.filter(|_| !rewritten.contains(it.bundle)));
+    }
     if let Some((Earlier { witnesses, end, .. }, tip)) = earlier.as_ref().zip(previous.as_ref()) {
         let (files, is_later) =
             (&import.listing.files, |it: &NewCensus| it.bundle.first_block() >= *end);

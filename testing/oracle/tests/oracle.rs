@@ -280,3 +280,8 @@ fn a_short_source_is_not_read_as_empty_where_no_other_keeps_the_tables_rows() {
 fn an_overlapping_append_fills_a_hole_without_rows() {
     assert_holds(130_010_073);
 }
+
+#[test]
+fn the_judge_knows_of_empty_arms_named_parts_and_rows_that_a_source_gave_up() {
+    [150_024_052, 150_025_596, 150_030_963, 150_034_963].into_iter().for_each(assert_holds);
+}

@@ -1,7 +1,7 @@
 //! Whether one state of an import's bundle may lack rows of another.
 //!
 //! Counts tell only where one has all rows of the other, as an import's next version must. That makes a *line* of
-//! censuses. A `--replace` begins a new one, a restore takes censuses out of theirs, and a retraction takes blocks.
+//! censuses. A `--replace` or a lake's rewrite begins a new one, a restore takes censuses out of theirs, and a retraction takes blocks.
 
 use std::sync::LazyLock;
 

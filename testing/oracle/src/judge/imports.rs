@@ -19,8 +19,8 @@ impl Judge<'_> {
         let known = self.names.get(name).copied();
         let previous = known.and_then(|table| self.tables[table].version.clone());
         let Folder { files, lost, .. } = import.folder(chain);
-        // Parts whose names give the same blocks may be taken for shards.
-        let may_be_shards = export.layout == Layout::BundleParts && export.files > 1;
+        // A name with `part0` calls its file one of several.
+        let may_be_shards = export.layout == Layout::BundleParts;
         let repeats_an_unreplaced_file = previous.iter().any(|it| {
             files.iter().any(|file| {
                 it.has_retracted(file) && (may_be_shards || !it.passes_over(import, file))

@@ -4,7 +4,7 @@
 //! *lost* if the bundle had it and lacks it now, though whole exports would have kept it. Only the product's stated
 //! assumptions excuse that:
 //!
-//! - The user's word is true: a declaration, a range in a name, a manifest, or an option of `import`.
+//! - The user's word is true: a declaration, a range in a name, a manifest, or an option of `import` or `publish`.
 //! - An export is whole when a bundle first reads it.
 
 use itertools::Itertools;
@@ -84,6 +84,11 @@ impl Swap<'_> {
             && self.old.reads.iter().all(|it| !has_it(self.present(it)))
     }
 
+    /// Whether a table between has lost it by `publish --allow-shrink`.
+    fn is_given_up(&self, row: &Row) -> bool {
+        self.new.ancestors.iter().any(|it| self.judge.tables[it.0].given_up.contains(&row.value))
+    }
+
     fn true_rows(&self, version: &Version) -> &[Row] {
         in_bundle(self.judge.chain.rows(version.dataset), self.bundle)
     }
@@ -100,10 +105,14 @@ impl Swap<'_> {
             false => {
                 let is_declared = self.judge.tables[version.table].declared.is_complete;
                 let replacers = self.replacers(version).collect_vec();
+                // A source may have moved to it, and lost rows on the user's word.
+                let is_old = self.old_imports().iter().any(|it| it.contains(&version.table));
                 let is_denied = |row: &Row| {
                     let has_word = |it: &Version| it.block(row.block).has_users_word();
                     let lacks_it = |it: &Version| it.rows.binary_search(row).is_err();
                     (is_declared || has_word(version) || has_word(present)) && lacks_it(present)
+                        || is_old && version.has_given_up(row)
+                        || is_old && self.is_given_up(row)
                         || replacers.iter().any(|it| lacks_it(it))
                 };
                 self.true_rows(version)

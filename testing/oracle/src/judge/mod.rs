@@ -17,7 +17,7 @@ mod runs;
 mod undo;
 mod version;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use self::content::Content;
@@ -94,6 +94,8 @@ struct Table {
     retractions: Vec<u32>,
     /// The table that was published over it.
     replaced_by: Option<usize>,
+    /// The values of the chain's rows that `publish --allow-shrink` took from the table that it replaced.
+    given_up: BTreeSet<i64>,
     is_damaged: [bool; BUNDLES],
     was_damaged: bool,
     /// Some of its earlier versions may be gone.

@@ -1,5 +1,6 @@
 //! Publishing, dropping, and undoing either.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use itertools::Itertools;
@@ -67,6 +68,10 @@ impl Judge<'_> {
             return Ok(());
         }
         self.scenes.count_if(is_plain && replaced.is_some(), Scene::PlainPublish);
+        let [had, has] = [&olds, &self.tables[table].bundles].map(|all| {
+            BTreeSet::from_iter(all.iter().flatten().flat_map(|it| &it.trace).map(|it| it.value))
+        });
+        self.tables[table].given_up.extend(had.difference(&has).filter(|_| allow_shrink));
         self.names.remove(&from);
         self.name(table, name);
         replaced.into_iter().for_each(|it| self.tables[it].replaced_by = Some(table));

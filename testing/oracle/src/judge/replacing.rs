@@ -115,7 +115,7 @@ impl Swap<'_> {
     }
 
     /// Each set of imports that may be meant by those behind the recipe's sources now.
-    fn old_imports(&self) -> Vec<Imports> {
+    pub fn old_imports(&self) -> Vec<Imports> {
         let inputs = self.old.recipe().flat_map(|it| it.other_inputs().map(|its| (it.run, its)));
         let each = inputs.map(|(run, input)| self.behind(input, run)).collect_vec();
         let is_recorded = each.iter().any(|(recorded, _)| recorded.is_some());

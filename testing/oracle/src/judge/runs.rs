@@ -370,18 +370,16 @@ impl Judge<'_> {
                 .is_some_and(|it| !it.rows.is_empty() && self.is_retracted(it))
     }
 
-    /// Whether a retraction has taken the input of each arm of these rows.
+    /// Whether a retraction has taken the input of each arm that has given these rows any.
     fn is_retracted(&self, content: &Content) -> bool {
         let Some(Making { function, inputs, .. }) = &content.making else {
             let read = &content.reads[0];
             let since = &self.tables[read.table].retractions[read.retractions..];
             return since.iter().any(|from| content.rows.iter().all(|it| it.block >= *from));
         };
-        let mut each = inputs.iter().map(|it| self.is_retracted(&it.1));
-        if matches!(function.shape, Shape::Union | Shape::Patch) {
-            each.all(|it| it)
-        } else {
-            each.any(|it| it)
-        }
+        let is_gone = |it: &Input| it.1.rows.is_empty() || self.is_retracted(&it.1);
+        inputs.iter().any(|it| self.is_retracted(&it.1))
+            && (!matches!(function.shape, Shape::Union | Shape::Patch)
+                || inputs.iter().all(is_gone))
     }
 }

@@ -195,6 +195,13 @@ impl Version {
         earlier.find(|it| it.is_replacement || it.before.is_none()).map(std::ptr::from_ref)
     }
 
+    /// Whether it lacks a row that a `--replace` has taken.
+    pub fn has_given_up(&self, row: &Row) -> bool {
+        let has = |it: &Self| it.rows.binary_search(row).is_ok();
+        let mut all = successors(Some(self), |it| it.before.as_deref()).take_while(|it| !has(it));
+        all.any(|it| it.is_replacement && it.before.as_deref().is_some_and(has))
+    }
+
     pub fn has_retracted(&self, file: &File) -> bool {
         self.retracted.iter().any(|it| (&it.rows, it.load) == (&file.rows, file.load))
     }

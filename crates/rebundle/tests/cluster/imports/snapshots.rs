@@ -66,6 +66,10 @@ fn an_iceberg_table_is_read_in_place_through_deletes_compaction_and_renames() {
     let (location, rows) = write(&cluster, "iceberg_swapped", root);
     cluster.ok(&format!("import t {location}"));
     assert_holds(&cluster, "t", &rows);
+    // Its counts are the same, so they do not show that a table from before has its rows.
+    cluster.ok("run copy.sql --into later");
+    cluster.write("moved.sql", "SELECT * FROM copy");
+    cluster.run("run moved.sql --into later").exits(2).says("`rebundle refresh copy`");
     cluster.ok("refresh copy");
     assert_eq!(cluster.numbers("copy")[..2], [(0, -1), (0, 0)]);
 
