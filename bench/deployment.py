@@ -151,6 +151,8 @@ class Proxy:
 class Deployment(contextlib.ExitStack):
     """A store, two catalogs, two schedulers, and workers that each have a slot for each core."""
 
+    init_flags: Sequence[str] = ()
+
     def __init__(self, options: Options, proxied: Sequence[str] = (), **emulation: int) -> None:
         super().__init__()
         self.options, self.proxied, self.emulation = options, proxied, emulation
@@ -208,6 +210,7 @@ class Deployment(contextlib.ExitStack):
         self.proxies = {role: Proxy(self.store) for role in self.proxied}
         self.urls = {f"{role}-{n}": free_url() for role in ROLES for n in (1, 2)}
         flags = [f"--{name[:-2]}={url}" for name, url in self.urls.items()]
+        flags += self.init_flags
         self.call("init", "--config", self.dir / "stores.toml", "--dir", self.dir, *flags)
         for role, proxy in self.proxies.items():
             settings = self.dir / f"{role}.toml"

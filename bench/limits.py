@@ -24,6 +24,12 @@ from work import RELEASE, WORKS, A, Job
 
 DOZEN = WORKS["dozen"]
 BACKENDS, SLOWER = 16, 10
+WATCHED = {
+    "busy_slots": ("busy_slots", 1),
+    "wanted_slots": ("wanted_slots", 1),
+    "window_mb": ("store_window_bytes", MB),
+    "committed": ('bundles{state="committed"}', 1),
+}
 
 
 class Trial(Deployment):
@@ -71,10 +77,12 @@ class Trial(Deployment):
                 trouble.result()
                 return works
 
-        def look() -> tuple[float, float]:
+        def look() -> list[float]:
             with contextlib.suppress(OSError, Refused):
-                return self.metric("busy_slots"), self.metric("wanted_slots")
-            return 0, 0
+                text = self.get(f"{self.urls[self.active('scheduler')]}/metrics").decode()
+                found = dict(re.findall(r"\nrebundle_(\S+) (\S+)", text))
+                return [float(found.get(metric, 0)) / unit for metric, unit in WATCHED.values()]
+            return [0] * len(WATCHED)
 
         slow = self.metric("store_first_backend_bytes_total")
         with repeating(look, 0.5) as looks:
@@ -86,9 +94,8 @@ class Trial(Deployment):
         metrics = self.get(f"{self.urls[self.active('scheduler')]}/metrics").decode()
         for path, count in re.findall(r'path="(split|backup|shared_task)"} (\d+)', metrics):
             report(f"{name}.{path}", int(count), "since the scheduler began")
-        for figure, values in zip(("busy", "wanted"), zip(*looks, strict=True), strict=True):
-            tenths = (values[len(values) * n // 10] for n in range(10))
-            report(f"{name}.{figure}_slots", " ".join(f"{it:.0f}" for it in tenths), "by tenths")
+        for figure, values in zip(WATCHED, zip(*looks, strict=True), strict=True):
+            report(f"{name}.{figure}", " ".join(f"{it:.0f}" for it in values[::4]), "every 2 s")
         return self.seconds
 
     def verify(self, *names: str) -> dict[str, float]:
@@ -102,6 +109,11 @@ class Trial(Deployment):
                 sizes[name] = sum(it.stat().st_size for it in out.rglob("*.parquet")) / MB
                 shutil.rmtree(out)
         return sizes
+
+    def discard(self, name: str) -> None:
+        for job in DOZEN:
+            self.call("drop", f"{name}_{job.name}")
+        self.call("gc")
 
     def start_all(self, names: list[str]) -> None:
         for name in names:
