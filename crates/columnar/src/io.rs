@@ -5,9 +5,11 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rebundle_cache::Cache;
+use rebundle_s3::Racer;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
@@ -41,6 +43,7 @@ pub struct Limits {
 pub struct Io {
     runtime: Option<Handle>,
     pub(crate) cache: Option<Cache>,
+    pub(crate) racer: Arc<Racer>,
     pool: watch::Sender<Pool>,
 }
 

@@ -12,13 +12,16 @@ use std::time::Duration;
 
 use object_store::ClientOptions;
 use object_store::client::{
-    DnsFuture, DnsResolver, HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse,
-    HttpService, ReqwestConnector,
+    DnsFuture, DnsResolver, HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody,
+    HttpResponse, HttpService, ReqwestConnector,
 };
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::stall::LEAST_PATIENCE;
+use crate::transport::is_of_parts;
 
 const LEAST_PEERS: usize = 4;
 const MOST_PEERS: usize = 64;
@@ -34,11 +37,18 @@ const FAILURE_COST: f64 = 8.0;
 const TRADE_EVERY: Duration = Duration::from_secs(2);
 /// A peer is traded if it takes this many times as long as the best.
 const TIMES_THE_BEST: f64 = 2.0;
+/// The time to connect is divided evenly among the addresses that a connection may try.
+const MOST_TRIED: usize = 8;
+/// If so many peers in a row are silent, the whole store is slow.
+const MOST_PROBES: usize = 3;
 
-/// A client that balances, unless the name has only one address.
-pub fn connect(options: ClientOptions) -> object_store::Result<HttpClient> {
-    let (seed, addresses) = (Uuid::new_v4().as_u64_pair().1, Arc::new(AtomicUsize::new(1)));
-    let counted = Arc::clone(&addresses);
+/// A client that balances, unless the name has only one address. The clients of a name share their
+/// count of `addresses`.
+pub fn connect(
+    options: ClientOptions,
+    addresses: Arc<AtomicUsize>,
+) -> object_store::Result<HttpClient> {
+    let (seed, counted) = (Uuid::new_v4().as_u64_pair().1, Arc::clone(&addresses));
     let open = move |turn| {
         let resolver = Arc::new(Rotation { seed, turn, addresses: Arc::clone(&counted) });
         ReqwestConnector::default().connect(&options.clone().with_dns_resolver(resolver))
@@ -46,8 +56,8 @@ pub fn connect(options: ClientOptions) -> object_store::Result<HttpClient> {
     Ok(HttpClient::new(Balancer::new(Box::new(open), addresses)?))
 }
 
-/// Gives a name's addresses in this process's own order, from the one whose turn it is. The others
-/// stand in if that refuses the connection.
+/// Gives a name's addresses in this process's own order, from the one whose turn it is. The next few
+/// stand in if that takes no connection.
 #[derive(Clone, Debug)]
 struct Rotation {
     seed: u64,
@@ -63,6 +73,7 @@ impl Rotation {
         self.addresses.store(found.len().max(1), Relaxed);
         let first = self.turn.checked_rem(found.len()).unwrap_or(0);
         found.rotate_left(first);
+        found.truncate(MOST_TRIED);
         found
     }
 }
@@ -95,18 +106,47 @@ struct State {
 struct Peer {
     turn: usize,
     client: HttpClient,
+    load: Mutex<Load>,
+}
+
+#[derive(Default)]
+struct Load {
     /// Seconds a request, as a moving average.
-    pace: Mutex<Option<f64>>,
-    requests: AtomicUsize,
+    pace: Option<f64>,
+    requests: usize,
+    has_answered: bool,
+    /// Since when it has had requests and answered none, and the most that one of them is worth.
+    silence: Option<(Instant, f64)>,
 }
 
 impl Peer {
     fn new(turn: usize, client: HttpClient) -> Arc<Self> {
-        Arc::new(Self { turn, client, pace: Mutex::new(None), requests: AtomicUsize::new(0) })
+        Arc::new(Self { turn, client, load: Mutex::default() })
     }
 
-    fn pace(&self) -> Option<f64> {
-        *self.pace.lock()
+    /// With `unknown` for one that is yet to answer. A machine that has died ends no request, so its
+    /// silence counts before it shows in the average.
+    fn pace(&self, unknown: f64, now: Instant) -> f64 {
+        let load = self.load.lock();
+        let silent = load.silence.map_or(0.0, |(since, worth)| (now - since).as_secs_f64() / worth);
+        load.pace.unwrap_or(unknown).max(silent)
+    }
+
+    fn requests(&self) -> usize {
+        self.load.lock().requests
+    }
+
+    /// Whether it has ever answered, or does so now. A refusal will do, so the probe is not signed.
+    async fn answers(&self, request: &HttpRequest) -> bool {
+        if self.load.lock().has_answered {
+            return true;
+        }
+        let mut root = request.uri().clone().into_parts();
+        root.path_and_query = "/".parse().ok();
+        let mut probe = HttpRequest::new(HttpRequestBody::empty());
+        *probe.method_mut() = "HEAD".parse().expect("it is a method");
+        *probe.uri_mut() = root.try_into().unwrap_or_default();
+        matches!(timeout(LEAST_PATIENCE, self.client.execute(probe)).await, Ok(Ok(_)))
     }
 }
 
@@ -120,27 +160,32 @@ impl Balancer {
     fn begin(&self, bytes: usize) -> Request {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let addresses = self.addresses.load(Relaxed);
-        let best = state.peers.iter().filter_map(|it| it.pace()).reduce(f64::min);
+        let known = state.peers.iter().map(|it| it.pace(f64::INFINITY, now));
+        let best = known.filter(|it| it.is_finite()).reduce(f64::min);
         // One that is yet to answer is tried before the best.
-        let pace = |peer: &Peer| peer.pace().unwrap_or(0.9 * best.unwrap_or(1.0));
+        let pace = |peer: &Peer| peer.pace(0.9 * best.unwrap_or(1.0), now);
         if addresses > 1 && now - state.traded_at >= TRADE_EVERY {
             state.traded_at = now;
             let paces = state.peers.iter().map(|it| pace(it)).enumerate();
             if let Some((place, worst)) = paces.max_by(|a, b| a.1.total_cmp(&b.1))
                 && best.is_some_and(|best| worst > TIMES_THE_BEST * best)
+                && state.peers.len() > 1
             {
                 state.peers.swap_remove(place);
             }
         }
-        let wait = |peer: &Peer| pace(peer) * (peer.requests.load(Relaxed) + 1) as f64;
+        let wait = |peer: &Peer| pace(peer) * (peer.requests() + 1) as f64;
         let quickest = state.peers.iter().min_by(|a, b| wait(a).total_cmp(&wait(b)));
-        let quickest = Arc::clone(quickest.expect("the best peer is never traded"));
-        let is_crowded = quickest.requests.load(Relaxed) >= CROWDED;
+        let quickest = Arc::clone(quickest.expect("the last peer is never traded"));
+        let is_crowded = quickest.requests() >= CROWDED;
         let wanted = addresses.min(if is_crowded { MOST_PEERS } else { LEAST_PEERS });
         let added = (state.peers.len() < wanted).then(|| self.add(&mut state, addresses));
         let peer = added.flatten().unwrap_or(quickest);
-        peer.requests.fetch_add(1, Relaxed);
-        Request { peer, began: now, worth: 1.0 + bytes as f64 / BYTES_PER_REQUEST, outcome: None }
+        let (mut load, worth) = (peer.load.lock(), 1.0 + bytes as f64 / BYTES_PER_REQUEST);
+        let (since, most) = load.silence.unwrap_or((now, worth));
+        (load.requests, load.silence) = (load.requests + 1, Some((since, most.max(worth))));
+        drop(load);
+        Request { peer, began: now, worth, outcome: None }
     }
 
     /// Takes the next address that has no peer. If no client can be made, the others go on.
@@ -165,9 +210,13 @@ struct Request {
 
 impl Drop for Request {
     fn drop(&mut self) {
-        self.peer.requests.fetch_sub(1, Relaxed);
-        let took = self.began.elapsed().as_secs_f64() / self.worth;
-        let mut pace = self.peer.pace.lock();
+        let (mut load, now) = (self.peer.load.lock(), Instant::now());
+        let Load { pace, requests, has_answered, silence } = &mut *load;
+        let is_served = self.outcome == Some(true);
+        (*requests, *has_answered) = (*requests - 1, *has_answered || is_served);
+        *silence = (silence.filter(|_| *requests > 0))
+            .map(|(since, worth)| (if is_served { now } else { since }, worth));
+        let took = (now - self.began).as_secs_f64() / self.worth;
         let usual = pace.unwrap_or(took);
         let took = match self.outcome {
             Some(true) => took,
@@ -182,7 +231,19 @@ impl Drop for Request {
 #[async_trait::async_trait]
 impl HttpService for Balancer {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let mut begun = self.begin(request.body().content_length());
+        let bytes = request.body().content_length();
+        let mut begun = self.begin(bytes);
+        // No copy rescues a part from a machine that takes connections and answers nothing.
+        if is_of_parts(&request) && self.addresses.load(Relaxed) > 1 {
+            for _ in 0..MOST_PROBES {
+                if begun.peer.answers(&request).await {
+                    break;
+                }
+                begun.outcome = Some(false);
+                drop(begun);
+                begun = self.begin(bytes);
+            }
+        }
         let reply = begun.peer.client.execute(request).await;
         let status = reply.as_ref().map(HttpResponse::status);
         begun.outcome = Some(status.is_ok_and(|it| !it.is_server_error() && it != 429));

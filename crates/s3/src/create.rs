@@ -6,8 +6,8 @@
 
 use object_store::path::Path;
 use object_store::{
-    Attribute, AttributeValue, Attributes, Error, GetOptions, ObjectStore, PutMode, PutOptions,
-    PutPayload, PutResult, Result,
+    Attribute, AttributeValue, Attributes, Error, Extensions, GetOptions, ObjectStore, PutMode,
+    PutOptions, PutPayload, PutResult, Result,
 };
 use uuid::Uuid;
 
@@ -24,7 +24,7 @@ pub enum Creation {
 /// How often "it exists" may be followed by "it doesn't" before that counts as an error.
 const CREATE_ATTEMPTS: u32 = 8;
 /// A store that loses this many replies in a row counts as down.
-const KEYS_TRIED: usize = 8;
+pub(crate) const KEYS_TRIED: usize = 8;
 
 /// Creates an object unless one is there. After an error, it may or may not exist.
 pub async fn create(store: &dyn ObjectStore, path: &Path, body: PutPayload) -> Result<Creation> {
@@ -42,10 +42,35 @@ pub async fn create_marked(
     body: PutPayload,
     mark: AttributeValue,
 ) -> Result<Creation> {
+    create_with(store, path, body, mark, Extensions::new()).await
+}
+
+/// An extension of a PUT whose caller takes another key if it is late, so that it needs no copy.
+#[derive(Clone, Copy)]
+pub(crate) struct Raced;
+
+pub(crate) async fn create_raced(
+    store: &dyn ObjectStore,
+    path: &Path,
+    body: PutPayload,
+) -> Result<Creation> {
+    let mut extensions = Extensions::new();
+    extensions.insert(Raced);
+    create_with(store, path, body, Uuid::new_v4().to_string().into(), extensions).await
+}
+
+async fn create_with(
+    store: &dyn ObjectStore,
+    path: &Path,
+    body: PutPayload,
+    mark: AttributeValue,
+    extensions: Extensions,
+) -> Result<Creation> {
     let key = Attribute::Metadata("rebundleputid".into());
     let options = PutOptions {
         mode: PutMode::Create,
         attributes: Attributes::from_iter([(key.clone(), mark.clone())]),
+        extensions,
         ..PutOptions::default()
     };
     for _ in 0..CREATE_ATTEMPTS {
@@ -78,6 +103,10 @@ pub async fn create_anew(
             }
         }
     }
+    Err(none_acknowledged())
+}
+
+pub(crate) fn none_acknowledged() -> Error {
     let source = format!("the store acknowledged none of {KEYS_TRIED} writes").into();
-    Err(Error::Generic { store: "S3", source })
+    Error::Generic { store: "S3", source }
 }

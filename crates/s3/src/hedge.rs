@@ -25,6 +25,7 @@ const BURST: f64 = 4.0;
 /// does, and time.
 const LARGE_COST: f64 = 3.0;
 const SMALL_COST: f64 = 0.125;
+const OVERTAKEN_COST: f64 = 0.625;
 const SECONDS_TO_PAY_ONE: f64 = 20.0;
 
 #[derive(Debug, Default)]
@@ -46,15 +47,25 @@ struct State {
 #[derive(Clone, Copy)]
 pub struct Rescue {
     pub is_large: bool,
+    /// Others have ended meanwhile, and the copy goes to other machines.
+    is_overtaken: bool,
 }
 
 impl Rescue {
     pub fn of(is_large: bool) -> Self {
-        Self { is_large }
+        Self { is_large, is_overtaken: false }
+    }
+
+    pub fn of_overtaken(is_large: bool) -> Self {
+        Self { is_large, is_overtaken: true }
     }
 
     fn cost(self) -> f64 {
-        if self.is_large { LARGE_COST } else { SMALL_COST }
+        match (self.is_large, self.is_overtaken) {
+            (true, false) => LARGE_COST,
+            (true, true) => OVERTAKEN_COST,
+            (false, _) => SMALL_COST,
+        }
     }
 }
 

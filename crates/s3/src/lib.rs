@@ -15,8 +15,12 @@ mod error;
 mod etags;
 mod failover;
 mod hedge;
+mod list;
 mod missing;
+#[cfg(test)]
+mod mock;
 mod place;
+mod race;
 mod read;
 mod signed_urls;
 mod stall;
@@ -44,8 +48,10 @@ pub use self::error::{
     ErrorKind, Missing, Refusal, cause, cause_of_answer, says_expired, says_full,
 };
 pub use self::etags::{hash_in_etag, matches_etag};
+pub use self::list::list;
 pub use self::missing::{WITNESS, get, is_listed};
 pub use self::place::Place;
+pub use self::race::Racer;
 pub use self::read::read_range;
 pub use self::signed_urls::{ACCEPTS_SIGNED_URL, READ_CONDITIONS};
 pub use self::throttle::throttled_requests;

@@ -17,7 +17,7 @@ use crate::delays::Stopwatch;
 use crate::hedge::{Hedging, Rescue};
 
 /// What AWS advises for small requests.
-const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+pub const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 /// A request is stalled once it has taken this many times what is usual.
 const TIMES_USUAL: f64 = 3.0;
 /// The weight of the newest request in what is usual.

@@ -9,8 +9,8 @@
 //! a store that has named itself as one that replaces a part in one step gets it again after any fault.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -23,6 +23,7 @@ use object_store::client::{
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::create::Raced;
 use crate::delays::Stopwatch;
 use crate::error::{ErrorKind, is_definite, is_spoiled_in_transit};
 use crate::hedge::{Hedging, Rescue};
@@ -76,7 +77,10 @@ impl Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let connect = |wait| crate::balance::connect(options.clone().with_read_timeout(wait));
+        let addresses = Arc::new(AtomicUsize::new(1));
+        let connect = |wait| {
+            crate::balance::connect(options.clone().with_read_timeout(wait), Arc::clone(&addresses))
+        };
         let clients = [connect(SILENCE)?, connect(SILENCE)?, connect(LONGEST_UPLOAD)?];
         Ok(HttpClient::new(Transport::new(*self, clients)))
     }
@@ -181,7 +185,8 @@ impl Transport {
         let mut copies = FuturesUnordered::from_iter([send(None)]);
         let rescue = Rescue::of(upload.is_some() || range_bytes(request) > Some(SMALL_READ_BYTES));
         let (mut hedges, mut _permit) = (0, None);
-        let most_hedges = if is_of_parts(request) { 0 } else { upload.map_or(SMALL_HEDGES, |_| 1) };
+        let goes_alone = is_of_parts(request) || request.extensions().get::<Raced>().is_some();
+        let most_hedges = if goes_alone { 0 } else { upload.map_or(SMALL_HEDGES, |_| 1) };
         let late_after = self.hedging.late_after().filter(|_| request.method().is_safe());
         let late_after = late_after.map(|it| it.max(self.latency.long_gap()));
         let mut late_after = late_after.filter(|it| *it < self.latency.patience(upload));
@@ -290,7 +295,7 @@ impl Transport {
 }
 
 /// Whether this is a part of an upload, or its completion.
-fn is_of_parts(request: &HttpRequest) -> bool {
+pub fn is_of_parts(request: &HttpRequest) -> bool {
     let mut query = request.uri().query().unwrap_or_default().split('&');
     matches!(request.method().as_str(), "PUT" | "POST")
         && query.any(|pair| pair.starts_with("uploadId="))
@@ -300,6 +305,11 @@ fn range_bytes(request: &HttpRequest) -> Option<u64> {
     let range = request.headers().get("range")?.to_str().ok()?.strip_prefix("bytes=")?;
     let (first, last) = range.split_once('-')?;
     (last.parse::<u64>().ok()? + 1).checked_sub(first.parse().ok()?)
+}
+
+#[cfg(test)]
+pub fn around(client: HttpClient) -> HttpClient {
+    HttpClient::new(Transport::new(Connector::default(), [client.clone(), client.clone(), client]))
 }
 
 #[cfg(test)]

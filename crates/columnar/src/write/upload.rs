@@ -2,7 +2,7 @@
 //!
 //! A small object takes one PUT. A larger one goes in parts of one size, as Cloudflare R2 demands,
 //! and is aborted if dropped.
-//! Either way it counts only once the store has acknowledged it. A PUT whose reply is lost is made
+//! Either way it counts only once the store has acknowledged it. A PUT that is late, or whose reply is lost, is made
 //! again under a new key. A part or completion whose reply is lost fails the object, and so does a part
 //! that cannot be read back.
 
@@ -240,7 +240,7 @@ impl Sender {
             }
             if is_whole && self.multipart.is_none() {
                 let (payload, _credits) = join(held);
-                let created = rebundle_s3::create_anew(&*self.store, keys(&path), payload);
+                let created = io.racer.create(&*self.store, keys(&path), payload);
                 let (path, put) = io.timed(Use::Sending, bytes, created).await.map_err(failed)?;
                 return Ok(put.e_tag.map(|etag| Stored { path, etag }));
             }

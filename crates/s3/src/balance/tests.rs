@@ -5,7 +5,6 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 use futures::future::join_all;
 use itertools::Itertools;
-use object_store::client::HttpRequestBody;
 use tokio::time::sleep;
 
 use super::*;
@@ -102,6 +101,43 @@ async fn one_address_has_one_client() {
     let store = Store::of([(USUAL_MS, 503)]);
     store.shares(64).await;
     assert_eq!(store.opened.load(Relaxed), 1);
+}
+
+const NEVER_MS: u64 = 3_600_000;
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_has_fallen_silent_gets_no_more_while_its_request_hangs() {
+    let store = Store::of([(USUAL_MS - 5, 200), (USUAL_MS, 200), (USUAL_MS, 200), (USUAL_MS, 200)]);
+    let call = || store.balancer.call(HttpRequest::new(HttpRequestBody::empty()));
+    store.shares(1).await;
+    store.machines[0].ms.store(NEVER_MS, Relaxed);
+    let mut hanging = Box::pin(call());
+    timeout(Duration::from_millis(200), &mut hanging).await.unwrap_err();
+    timeout(Duration::from_secs(1), join_all((0..12).map(|_| call()))).await.unwrap();
+    assert_eq!(store.machines[0].served.load(Relaxed), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_part_goes_to_a_machine_that_has_never_answered() {
+    for frozen in 0..8 {
+        let ms = |it| if it == frozen { NEVER_MS } else { USUAL_MS << it };
+        let store = Store::of((0..8).map(|it| (ms(it), 200)));
+        for _ in 0..1000 {
+            let mut part = HttpRequest::new(HttpRequestBody::empty());
+            *part.method_mut() = "PUT".parse().unwrap();
+            *part.uri_mut() = "https://store.test/key?uploadId=1".parse().unwrap();
+            timeout(Duration::from_secs(30), store.balancer.call(part)).await.unwrap().unwrap();
+        }
+        assert!(store.machines[frozen].served.load(Relaxed) > 0);
+    }
+}
+
+#[test]
+fn each_of_very_many_addresses_has_time_to_connect() {
+    let rotation = Rotation { seed: 7, turn: 0, addresses: Arc::default() };
+    let tried = rotation.arrange((1..=184).map(|it| IpAddr::from([127, 0, 0, it])).collect());
+    assert!(crate::CONNECT_TIMEOUT / tried.len() as u32 > Duration::from_millis(500));
+    assert_eq!(rotation.addresses.load(Relaxed), 184);
 }
 
 #[test]

@@ -1,13 +1,16 @@
 //! Gives a large bundle to the worker whose cache is likeliest to have it: its home, by rendezvous hash.
 //!
-//! This only chooses among work that is due anyway. A worker with none of its own takes any other.
+//! This only chooses among work that is due anyway. A worker with none of its own takes any other, and is
+//! that bundle's home from then on, until the scheduler changes.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use rebundle_model::{BundleId, WorkerId};
+use rebundle_model::worker_link::SpanResult;
+use rebundle_model::{BundleId, JobId, TableId, WorkerId};
 
 use super::crews::Assignment;
+use super::scan::LIGHT;
 use crate::Scheduler;
 use crate::run::Run;
 
@@ -20,6 +23,8 @@ const MAX_LOOKS: usize = 4096;
 const LAST_PER_SLOT: u64 = 1;
 /// In a larger fleet, a worker would seldom find one within those.
 const MAX_WORKERS: usize = 1000;
+/// Past this, one is forgotten for each that is added.
+const MAX_MOVED: usize = 1 << 17;
 
 #[derive(Default)]
 pub(super) struct Homes {
@@ -27,6 +32,8 @@ pub(super) struct Homes {
     workers: BTreeMap<WorkerId, u32>,
     /// The best score of each set, and whose it is, once that has been asked for.
     sets: RefCell<Vec<Option<(f32, WorkerId)>>>,
+    /// The bundles of a source that were last read away from the home of their set.
+    moved: BTreeMap<(TableId, BundleId), WorkerId>,
 }
 
 /// SplitMix64's finaliser.
@@ -66,7 +73,22 @@ impl Homes {
         (2..=MAX_WORKERS).contains(&self.workers.len())
     }
 
-    fn of(&self, bundle: BundleId) -> Option<WorkerId> {
+    fn of(&self, table: TableId, bundle: BundleId) -> Option<WorkerId> {
+        let moved = self.moved.get(&(table, bundle)).filter(|it| self.workers.contains_key(it));
+        moved.copied().or_else(|| self.by_hash(bundle))
+    }
+
+    fn note_read(&mut self, table: TableId, bundle: BundleId, worker: WorkerId) {
+        if self.by_hash(bundle) == Some(worker) {
+            self.moved.remove(&(table, bundle));
+        } else if self.moved.insert((table, bundle), worker).is_none()
+            && self.moved.len() > MAX_MOVED
+        {
+            self.moved.pop_first();
+        }
+    }
+
+    fn by_hash(&self, bundle: BundleId) -> Option<WorkerId> {
         let (mut sets, set) = (self.sets.borrow_mut(), bundle.0 as usize % SETS);
         sets.resize(SETS, None);
         if sets[set].is_none() {
@@ -77,7 +99,26 @@ impl Homes {
     }
 }
 
+/// Stands for all of a run's sources.
+fn first_source(run: &Run, bundle: BundleId) -> Option<TableId> {
+    Some(run.inputs.as_ref()?.by_table(bundle).next()?.0)
+}
+
 impl Scheduler {
+    pub(super) fn note_reader(&mut self, worker: WorkerId, result: &SpanResult) {
+        if result.span.start > 0 || result.is_spared || !self.fleet.homes.are_used() {
+            return;
+        }
+        let JobId { run, bundle, .. } = &result.attempt.job;
+        let Some(inputs) = self.runs.get(run).and_then(|it| it.inputs.as_ref()) else { return };
+        let bytes = inputs.by_table(*bundle).flat_map(|(_, files)| files).map(|it| it.bytes);
+        if bytes.sum::<u64>() >= LIGHT
+            && let Some(table) = first_source(&self.runs[run], *bundle)
+        {
+            self.fleet.homes.note_read(table, *bundle, worker);
+        }
+    }
+
     /// Among the large bundles that as many runs need as need `next`, the first whose home is `worker`.
     pub(super) fn bundle_at_home(
         &self,
@@ -98,10 +139,11 @@ impl Scheduler {
         let looks = (LOOKS_PER_WORKER * homes.workers.len()).min(MAX_LOOKS);
         let mut behind = self.scans.large_from(lead.seat?, next).take(looks).peekable();
         behind.peek()?;
-        if self.idle_home(next).is_some() {
+        if self.idle_home(lead, next).is_some() {
             return None;
         }
-        behind.find(|bundle| homes.of(*bundle) == Some(worker))
+        let table = first_source(lead, next)?;
+        behind.find(|bundle| homes.of(table, *bundle) == Some(worker))
     }
 
     /// `worker`, unless the piece's home has a free slot too.
@@ -111,16 +153,18 @@ impl Scheduler {
             return worker;
         }
         let mut runs = piece.jobs.iter().map(|job| &self.runs[&job.run]);
-        let seat = runs.clone().next().and_then(|run| run.seat);
+        let Some(first) = runs.clone().next() else { return worker };
         let is_large = self.fleet.homes.are_used()
-            && seat.is_some_and(|it| self.scans.large_from(it, piece.part.bundle).next().is_some());
-        let home = is_large.then(|| self.idle_home(piece.part.bundle)).flatten();
+            && first
+                .seat
+                .is_some_and(|it| self.scans.large_from(it, piece.part.bundle).next().is_some());
+        let home = is_large.then(|| self.idle_home(first, piece.part.bundle)).flatten();
         home.filter(|home| runs.all(|run| self.suits(*home, run))).unwrap_or(worker)
     }
 
-    fn idle_home(&self, bundle: BundleId) -> Option<WorkerId> {
+    fn idle_home(&self, run: &Run, bundle: BundleId) -> Option<WorkerId> {
         let is_idle = |home: &WorkerId| self.fleet.workers[home].is_idle_and_sound();
-        self.fleet.homes.of(bundle).filter(is_idle)
+        self.fleet.homes.of(first_source(run, bundle)?, bundle).filter(is_idle)
     }
 }
 
@@ -131,8 +175,9 @@ mod tests {
     #[test]
     fn homes_follow_slots_and_only_a_newcomers_or_a_leavers_bundles_move() {
         let worker = |it| WorkerId(uuid::Uuid::from_u128(it));
-        let all =
-            |homes: &Homes| Vec::from_iter((0..9000).map(|it| homes.of(BundleId(it)).unwrap()));
+        let all = |homes: &Homes| {
+            Vec::from_iter((0..9000).map(|it| homes.by_hash(BundleId(it)).unwrap()))
+        };
         let mut homes = Homes::default();
         (0..4).for_each(|it| homes.add(worker(it), 8));
         let before = all(&homes);

@@ -33,6 +33,7 @@ impl Scheduler {
         if let Some(run) = self.runs.get_mut(&result.attempt.job.run) {
             run.record.fitness.note_result(worker);
         }
+        self.note_reader(worker, &result);
         let acknowledge = Then::Acknowledge(worker, result.attempt.clone(), result.span.start);
         if sabotaged!(self.config, AcknowledgeRewriteEarly) {
             let id = &result.attempt.job;

@@ -42,7 +42,7 @@ impl Needs {
 }
 
 /// Only bundles that cost less than this come fast enough to load the catalog.
-const LIGHT: u64 = 1 << 20;
+pub(super) const LIGHT: u64 = 1 << 20;
 
 /// A bundle that costs this many times the one that most runs need goes before it, however few would read it.
 /// Otherwise it would be the tail of their runs.

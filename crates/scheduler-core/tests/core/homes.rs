@@ -41,3 +41,12 @@ fn a_fleet_that_doubles_in_mid_run_is_used_at_once() {
     let rest = world.finish("second") - alone / 2;
     assert!(rest < alone * 28 / 100, "{rest} of {alone}");
 }
+
+#[test]
+fn a_bundle_that_a_free_worker_took_from_its_home_returns_to_that_worker() {
+    let mut world = World::new(Config::default(), 10, 3, uneven(200, 30_000, 1));
+    let (first, _) = places(&mut world, "first");
+    let (second, _) = places(&mut world, "second");
+    let again = second.intersection(&first).count();
+    assert!(again >= 200, "{again}");
+}

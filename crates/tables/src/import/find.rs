@@ -253,7 +253,7 @@ async fn in_store(access: &dyn Buckets, url: &str, wanted: &Wanted) -> anyhow::R
         }
     };
     let mut listed = Vec::new();
-    let mut listing = store.list(Some(&prefix));
+    let mut listing = rebundle_s3::list(&*store, &prefix);
     while let Some(meta) = listing.try_next().await.map_err(unlistable)? {
         let relative = meta.location.as_ref()[prefix.as_ref().len()..].trim_start_matches('/');
         match wanted.judge(relative) {

@@ -19,11 +19,13 @@ fn until_it_answers(url: &str, path: &str, status: u16, text: &str) {
     });
 }
 
+/// While no slot is busy, an autoscaler is asked for as many slots.
 #[track_caller]
 fn until_waiting(cluster: &Cluster, wanted: impl Fn(f64) -> bool) {
     eventually("the waiting tasks are counted", || {
-        let waiting = cluster.metric(Role::Scheduler, "rebundle_waiting_tasks");
-        if wanted(waiting) { Ok(()) } else { Err(waiting) }
+        let found = ["rebundle_waiting_tasks", "rebundle_wanted_slots"]
+            .map(|name| cluster.metric(Role::Scheduler, name));
+        if found.into_iter().all(&wanted) { Ok(()) } else { Err(format!("{found:?}")) }
     });
 }
 
