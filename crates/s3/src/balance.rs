@@ -170,6 +170,8 @@ impl Balancer {
             if let Some((place, worst)) = paces.max_by(|a, b| a.1.total_cmp(&b.1))
                 && best.is_some_and(|best| worst > TIMES_THE_BEST * best)
                 && state.peers.len() > 1
+                // Its own address would come next, and draw more requests while one still hangs there.
+                && (state.peers.len() < addresses || state.peers[place].requests() == 0)
             {
                 state.peers.swap_remove(place);
             }

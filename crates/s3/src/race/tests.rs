@@ -85,5 +85,6 @@ async fn a_store_that_is_slow_for_all_gets_one_copy() {
 async fn copies_that_gain_nothing_soon_stop() {
     let slot = Slot::new(|upload, _| if upload % 2 == 0 { PROMPT } else { Duration::from_secs(2) });
     let (_, sent) = slot.upload(20).await;
-    assert!((20 * 12 + 4..=20 * 12 + 6).contains(&sent), "{sent}");
+    // Of the 120 that are late: six at once, and three for the 40 s.
+    assert_eq!(sent, 20 * 12 + 9);
 }

@@ -44,9 +44,13 @@ fn a_fleet_that_doubles_in_mid_run_is_used_at_once() {
 
 #[test]
 fn a_bundle_that_a_free_worker_took_from_its_home_returns_to_that_worker() {
-    let mut world = World::new(Config::default(), 10, 3, uneven(200, 30_000, 1));
-    let (first, _) = places(&mut world, "first");
-    let (second, _) = places(&mut world, "second");
-    let again = second.intersection(&first).count();
-    assert!(again >= 200, "{again}");
+    let mut world = World::new(Config::default(), 10, 3, uneven(1000, 30_000, 1));
+    let [first, second] = [10, 11].map(|seed| {
+        let waits = uneven(1000, 1000, seed);
+        world.functions.lead_in_ms = Box::new(move |bundle| 2 * waits[bundle as usize] - 1400);
+        places(&mut world, &format!("run-{seed}")).0
+    });
+    // By the hash alone it is 95.
+    let elsewhere = second.difference(&first).count();
+    assert!(elsewhere < 75, "{elsewhere}");
 }
