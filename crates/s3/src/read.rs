@@ -61,3 +61,27 @@ async fn read_resuming(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use object_store::client::HttpResponse;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_outwaits_a_store_that_first_waits_30_seconds_for_one_of_its_machines() {
+        let store = crate::mock::client(async |_| {
+            tokio::time::sleep(Duration::from_secs(31)).await;
+            let mut reply = HttpResponse::new(Bytes::from("rows").into());
+            *reply.status_mut() = 206.try_into().unwrap();
+            let head = [("etag", "1"), ("content-range", "bytes 0-3/4"), ("content-length", "4")];
+            for (name, value) in head {
+                reply.headers_mut().insert(name, value.parse().unwrap());
+            }
+            reply
+        });
+        assert_eq!(read_range(&store, &"key".into(), "1", 0..4).await.unwrap().0, "rows");
+    }
+}

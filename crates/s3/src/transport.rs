@@ -33,6 +33,8 @@ use crate::throttle::{Prefix, Throttle};
 
 /// A large read may take as long as it keeps moving.
 const SILENCE: Duration = Duration::from_secs(30);
+/// MinIO waits 30 s for a machine that hangs, on every read, and then answers from the others.
+const SILENCE_OF_A_SCAN: Duration = Duration::from_secs(40);
 /// An upload that is slower than this many bytes a second counts as stuck.
 const SLOWEST_UPLOAD: usize = 64 << 10;
 /// Only a backstop. The HTTP client's read timeout counts the time to send the body, so each upload
@@ -81,7 +83,8 @@ impl HttpConnector for Connector {
         let connect = |wait| {
             crate::balance::connect(options.clone().with_read_timeout(wait), Arc::clone(&addresses))
         };
-        let clients = [connect(SILENCE)?, connect(SILENCE)?, connect(LONGEST_UPLOAD)?];
+        let clients =
+            [connect(SILENCE_OF_A_SCAN)?, connect(SILENCE_OF_A_SCAN)?, connect(LONGEST_UPLOAD)?];
         Ok(HttpClient::new(Transport::new(*self, clients)))
     }
 }
@@ -173,7 +176,9 @@ impl Transport {
         let bytes = request.body().content_length();
         let sending = Duration::from_secs((bytes / SLOWEST_UPLOAD) as u64);
         let upload = (!sending.is_zero()).then_some(bytes);
-        let mut deadline = Instant::now() + SILENCE + sending;
+        let is_of_a_scan = request.extensions().get::<Resumed>().is_some();
+        let silence = if is_of_a_scan { SILENCE_OF_A_SCAN } else { SILENCE };
+        let mut deadline = Instant::now() + silence + sending;
         let send = async |rescue: Option<Rescue>| {
             let reply = self.send(request.clone(), upload).await;
             // The first copy that ends drops the others, so this one has gained.
