@@ -10,6 +10,7 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import tempfile
 import threading
 import time
@@ -18,7 +19,20 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
-from deployment import MB, ROLES, Deployment, Options, Refused, repeating, report, timed, until
+from deployment import (
+    HTTP,
+    MB,
+    ROLES,
+    Deployment,
+    Options,
+    Refused,
+    free_url,
+    port_of,
+    repeating,
+    report,
+    timed,
+    until,
+)
 from main import Chain
 from work import RELEASE, WORKS, A, Job
 
@@ -33,6 +47,23 @@ WATCHED = {
 
 
 class Trial(Deployment):
+    def start_store(self) -> None:
+        super().start_store()
+        if self.options.state_apart:
+            self.move_the_state()
+
+    def move_the_state(self) -> None:
+        url, stores = free_url(), self.dir / "stores.toml"
+        settings = (self.dir / "store.toml").read_text().partition("[emulation]")[0]
+        settings = settings.replace(str(self.dir / "store"), str(self.dir / "state"))
+        settings = settings.replace(f":{port_of(self.store)}", f":{port_of(url)}")
+        (self.dir / "state.toml").write_text(settings)
+        command = [self.options.binary, "store", "--config", self.dir / "state.toml"]
+        self.nodes["state"] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        until(lambda: HTTP.open(f"{url}/_/metrics"))
+        data, state = stores.read_text().split("[state_store]")
+        stores.write_text(f"{data}[state_store]{state.replace(self.store, url)}")
+
     def fill(self, bundles: int | None = None, rows: int | None = None) -> None:
         size = (
             f"--bundles {bundles or self.options.bundles} --mean-rows {rows or self.options.rows}"
@@ -275,6 +306,7 @@ def main() -> None:
     add("--store-total", type=int, default=25, help="saturated: the store's MB a second")
     add("--backend-rate", type=int, default=20, help="backend: a sound one's MB a second")
     add("--connection-rate", type=int, default=1, help="leaders and on: MB a second")
+    add("--state-apart", action="store_true", help="keep the state on a store without a cap")
     add("--binary", type=Path, default=RELEASE / "rebundle", help="the rebundle to time")
     add("--tools", type=Path, default=RELEASE, help="holds the generator and checker to use")
     add("--scratch", type=Path, default=Path("/dev/shm"), help="a tmpfs")

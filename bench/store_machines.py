@@ -82,7 +82,10 @@ class Machines(contextlib.ExitStack):
         self.callback(shell, f"ip link del {name}", f"ip netns del {name}")
 
     def limit(self, machine: int, megabits: int | None) -> None:
-        for device in (f"tc qdisc replace dev m{machine}", f"tc -n m{machine} qdisc replace dev eth"):
+        for device in (
+            f"tc qdisc replace dev m{machine}",
+            f"tc -n m{machine} qdisc replace dev eth",
+        ):
             kind = f"tbf rate {megabits}mbit burst 128kb latency 100ms" if megabits else "pfifo"
             shell(f"{device} root {kind}")
 
@@ -92,7 +95,9 @@ class Machines(contextlib.ExitStack):
             self.limit(machine, megabits)
 
     def launch(self, machine: int) -> None:
-        disks = [f"http://{self.address(it)}:{PORT}{self.folder}/disk-{it}" for it in range(self.count)]
+        disks = [
+            f"http://{self.address(it)}:{PORT}{self.folder}/disk-{it}" for it in range(self.count)
+        ]
         environment = {
             "PATH": os.environ["PATH"],
             "HOME": str(self.folder),
@@ -110,7 +115,9 @@ class Machines(contextlib.ExitStack):
         command = ["ip", "netns", "exec", f"m{machine}", os.environ["REBUNDLE_TEST_MINIO"]]
         command += ["server", "--quiet", "--address", f":{PORT}", *disks]
         with open(self.folder / f"minio-{machine}.log", "ab") as log:
-            self.servers[machine] = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
+            self.servers[machine] = subprocess.Popen(
+                command, env=environment, stdout=log, stderr=log
+            )
 
     def wait_for_all(self) -> None:
         for machine in range(self.count):
@@ -122,7 +129,11 @@ class Machines(contextlib.ExitStack):
         keys["aws_secret_access_key"] = self.keys["secret_key"]
         config = Config(proxies={}, retries={"total_max_attempts": 10})
         sts = boto3.client("sts", "us-east-1", endpoint_url=self.url, config=config, **keys)
-        reads = {"Effect": "Allow", "Action": ["s3:Get*", "s3:List*"], "Resource": "arn:aws:s3:::data*"}
+        reads = {
+            "Effect": "Allow",
+            "Action": ["s3:Get*", "s3:List*"],
+            "Resource": "arn:aws:s3:::data*",
+        }
         lent = sts.assume_role(
             RoleArn="arn:aws:iam::0:role/reader",
             RoleSessionName="reader",
