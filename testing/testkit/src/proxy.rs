@@ -79,7 +79,7 @@ struct Link {
     spoiled: AtomicU64,
     answered_too_late: AtomicU64,
     half_kept: parking_lot::Mutex<Vec<String>>,
-    /// The head of each stalled request whose client is still waiting for it.
+    /// How the copies begin of each stalled request whose client is still waiting for it.
     stalled: parking_lot::Mutex<Vec<Vec<u8>>>,
     hedges: AtomicU64,
 }
@@ -196,6 +196,14 @@ impl Link {
     }
 }
 
+/// A file's copy takes its next key, as `0.1.parquet` follows `0.parquet`. Any other has the same head.
+fn start_of_copies(head: &[u8]) -> &[u8] {
+    const END: &[u8] = b".parquet HTTP/";
+    let stem =
+        head.windows(END.len()).position(|it| it == END).filter(|_| head.starts_with(b"PUT "));
+    stem.map_or(head, |end| &head[..=end])
+}
+
 fn head(request: &[u8]) -> Option<&[u8]> {
     Some(&request[..request.windows(4).position(|bytes| bytes == b"\r\n\r\n")?])
 }
@@ -292,7 +300,7 @@ impl Connection<'_> {
                     if request.starts_with(start.as_bytes()) && self.link.strikes(one_in) =>
                 {
                     self.link.spoiled.fetch_add(1, Relaxed);
-                    let head = head(request).unwrap_or(request);
+                    let head = start_of_copies(head(request).unwrap_or(request));
                     self.link.stalled.lock().push(head.into());
                     let _closed_or_reset = client.read_to_end(&mut Vec::new()).await;
                     self.link.stalled.lock().retain(|other| other != head);
