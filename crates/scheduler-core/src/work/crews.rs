@@ -54,7 +54,8 @@ impl Scheduler {
     pub(super) fn next_piece_on(&self, lead: &Run, worker: Option<WorkerId>) -> Option<Assignment> {
         let cheapest = self.expects_company(lead) || self.wants_light_bundle(lead);
         let (bundle, readers) = self.scans.next_for(lead.seat?, cheapest)?;
-        let bundle = worker.and_then(|it| self.bundle_at_home(lead, bundle, it)).unwrap_or(bundle);
+        let bundle =
+            worker.and_then(|it| self.bundle_at_home(lead, bundle, it, cheapest)).unwrap_or(bundle);
         let riders = readers.map(|id| &self.runs[id]).filter(|run| self.may_ride_along(run));
         let riders = self.fit_transforms(lead, riders.collect(), bundle);
         let (mut runs, by_blocks) = crew(lead, &riders, bundle);

@@ -125,6 +125,7 @@ impl Scheduler {
         lead: &Run,
         next: BundleId,
         worker: WorkerId,
+        cheapest: bool,
     ) -> Option<BundleId> {
         let (homes, fitness) = (&self.fleet.homes, &lead.record.fitness);
         let is_begun = lead.jobs.get(&next).is_some_and(|job| job.attempts > 0);
@@ -137,7 +138,7 @@ impl Scheduler {
             return None;
         }
         let looks = (LOOKS_PER_WORKER * homes.workers.len()).min(MAX_LOOKS);
-        let mut behind = self.scans.large_from(lead.seat?, next).take(looks).peekable();
+        let mut behind = self.scans.large_from(lead.seat?, next, cheapest).take(looks).peekable();
         behind.peek()?;
         if self.idle_home(lead, next).is_some() {
             return None;
@@ -155,9 +156,9 @@ impl Scheduler {
         let mut runs = piece.jobs.iter().map(|job| &self.runs[&job.run]);
         let Some(first) = runs.clone().next() else { return worker };
         let is_large = self.fleet.homes.are_used()
-            && first
-                .seat
-                .is_some_and(|it| self.scans.large_from(it, piece.part.bundle).next().is_some());
+            && first.seat.is_some_and(|it| {
+                self.scans.large_from(it, piece.part.bundle, false).next().is_some()
+            });
         let home = is_large.then(|| self.idle_home(first, piece.part.bundle)).flatten();
         home.filter(|home| runs.all(|run| self.suits(*home, run))).unwrap_or(worker)
     }

@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
+use itertools::Either;
 use rebundle_model::BundleId;
 
 /// One bit for each seat in the group.
@@ -134,14 +135,22 @@ impl Scan {
     }
 
     /// `first` and those after it that the same seats would read, while they are not light and cost
-    /// at least a quarter as much.
-    pub fn large_from(&self, seat: usize, first: BundleId) -> impl Iterator<Item = BundleId> {
+    /// at least a quarter as much. If the `cheapest` go first, while they cost at most twice as much.
+    pub fn large_from(
+        &self,
+        seat: usize,
+        first: BundleId,
+        cheapest: bool,
+    ) -> impl Iterator<Item = BundleId> {
         self.bundles.get(&first).into_iter().flat_map(move |needs| {
             let readers = needs.readers().find(|readers| readers >> seat & 1 == 1);
-            let queue =
-                readers.map(|it| self.by_readers[&it].range((Reverse(needs.cost), first)..));
-            let least = (needs.cost / 4).max(LIGHT);
-            queue.into_iter().flatten().take_while(move |(cost, _)| cost.0 >= least).map(|it| it.1)
+            let place = (Reverse(needs.cost), first);
+            let queue = readers.map(|it| &self.by_readers[&it]).map(|queue| match cheapest {
+                true => Either::Left(queue.range(..=place).rev()),
+                false => Either::Right(queue.range(place..)),
+            });
+            let costs = (needs.cost / 4).max(LIGHT)..=needs.cost.saturating_mul(2);
+            queue.into_iter().flatten().take_while(move |it| costs.contains(&it.0.0)).map(|it| it.1)
         })
     }
 

@@ -146,8 +146,13 @@ impl Scans {
         Some((bundle, readers.filter_map(|index| group.runs[index].as_ref())))
     }
 
-    pub(super) fn large_from(&self, seat: Seat, first: BundleId) -> impl Iterator<Item = BundleId> {
-        self.0[&seat.group].scan.large_from(seat.index, first)
+    pub(super) fn large_from(
+        &self,
+        seat: Seat,
+        first: BundleId,
+        cheapest: bool,
+    ) -> impl Iterator<Item = BundleId> {
+        self.0[&seat.group].scan.large_from(seat.index, first, cheapest)
     }
 
     fn seat(&mut self, run: &RunId, terms: Option<Terms>, id: u64, now: Tick) -> Seat {
