@@ -96,7 +96,7 @@ Each row below adds to the one above. `bench/run limits saturated backend connec
 
 The last two times of slow connections are two thirds of those for 150 bundles. Their extra reads came of the small runs, one a second, which each had 15 tasks cut.
 
-## Where it stands
+## Where it stood
 
 | Measure | Target | Measured |
 |---|--:|--:|
@@ -113,11 +113,26 @@ The last two times of slow connections are two thirds of those for 150 bundles. 
 From the fifth row on, slots are the limit: each connection carries 1 MB/s, or 3 for the large bundles. That showed `wanted_slots` asking for no more workers
 though more were faster, since their tasks waited for the store. It now leaves out only what a window holds back.
 
-**What stands in the way.**
+## Where it stands
 
-- *A small run's worst wait.* A run starts on every slot with its largest bundles, before any delay is known, and that queue takes 10 to 40 s to drain. A slow start
-  would end it, and cost every run on a sound store its first seconds.
-- *One slow backend.* Two thirds of its bytes are uploads, which another key would take elsewhere. Racing a late upload under the next key was not built.
-- *The second dozen.* A free worker takes a bundle whose home is busy. With 3 slots a worker that is common: earlier runs fetched 6 to 32% again.
+The same commands on optimised builds with [raced uploads](racing-uploads.md), on eight cores with priority. Each figure is one run.
+
+| Measure | Measured |
+|---|--:|
+| Useful bytes, of the ceiling | 96%, 96% |
+| A small run, cold: median, worst | 4.7, 13; 4.7, 11. With the state apart, 2.0, 5.5 |
+| The same, warm | 6.0, 20; 4.6, 11. With the state apart, 2.7, 16 |
+| One slow backend | 57 s, or 1.0 of its bytes. Small runs took 1.5 s at the median, and 53 at worst |
+| The store's bytes on a second dozen | 15%, 17%. With the state apart, 11% |
+| Leaders and a tenth of the workers frozen | 34.5 s of a calm 20.1, and 28.1 of 25.8. Without raced uploads, 28.4 of 22.6 |
+| Half of the workers killed; half a fleet doubled | 1.93; 1.23 |
+
+**What stands in the way.** A log of every request at the stand-in showed the first three.
+
+- *A small run makes about twenty trips to the store, one after another,* and not the ten for which 0.3 s was chosen. Most are the two roles' logs, and the tokens. The queue held 0.1 to 0.4 s.
+  A lower target would bring more trials to a large cluster, whose cost one machine cannot show.
+- *Its worst wait.* A run starts on every slot before any delay is known, and that queue takes 10 to 40 s to drain. A slow start would end it, and cost every run on a sound store its first seconds.
+  Beside one slow backend, three quarters of the bundles were leased within 5 s, and its queue reached 10 s. A mean over sixteen backends hardly shows that.
+- *The second dozen* fetched two fifths of its bytes in its first 3 s. [The light bundles that open a scan](source-cache.md#where-a-bundle-goes) had no home. The rest were backups, and the splits of the last bundles.
 - *A large bundle behind slow connections* is not split, though that would gain: one slot worked alone for 14 s of 35.
 - Inspections are outside the budget.

@@ -25,6 +25,10 @@ that costs at least a quarter as much, and failing that the next bundle anyway.
 At first the halves of a split went home too. A test of a slow store machine then had a second backup: its readers were all on one
 worker, so nothing showed that the worker was not the cause. Pieces now spread as before.
 
+A bundle that a free worker took was later sent home, where it had never been. The scheduler now remembers such readers, until it is replaced. In virtual time, a second run of 1,000 bundles
+on 10 workers of 3 slots met 46 to 59 bundles anew, against 90 to 98. **On real processes with 200 bundles that alone showed no gain.** A scan opens on its lightest bundles while others may join,
+and a worker looked for its own only among lighter ones. It now looks among those that cost up to twice as much.
+
 ## Figures
 
 The dozen decoders over 120 bundles (320 MB in, 620 MB out), on 4 workers of 8 slots and a stand-in of 25 MB/s. Unoptimised builds, a loaded machine,

@@ -29,7 +29,7 @@ The score is a moving average of the time to a reply's head, times the requests 
 That only trades a good peer now and then, at the cost of a connection. A process that has many requests at once, as the catalog does, takes up to 64 peers.
 A name with one address has one client, as before.
 
-It does nothing for the bytes that a slow machine holds itself.
+It does nothing for the bytes that a slow machine holds itself. [Machines that die](racing-uploads.md) needed more.
 
 ## Result
 

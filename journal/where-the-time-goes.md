@@ -158,7 +158,7 @@ One run each of c27b6fef, on 10 workers of 6 cores and 10 slots. MinIO had 16 ma
 | Second | Fault | What followed |
 |--:|---|---|
 | 20 to 23 | The active scheduler, the active catalog and a worker were cut off. The first two lost power, and the worker was destroyed. None came back | Slots were busy again within about 15 s |
-| 55 | A store machine was destroyed. Its address stayed in the store's name | Hardly anything moved for 30 s. This was not traced |
+| 55 | A store machine was destroyed. Its address stayed in the store's name | Hardly anything moved for 30 s. That is [mostly MinIO's own wait](racing-uploads.md) |
 
 **All 48,000 bundles were right. The runs ended after 145 s, against 91 s without faults.** That is 1.6 times as long, with a store machine lost as well as the leaders and a tenth of the workers.
 The aim of 1.25 is for those alone, and was not measured apart here. The commands' own times were lost, since the benchmark's curl hung on the dead address. Of the calm run, 35,460 bundles were checked.
@@ -170,11 +170,11 @@ On this cluster, two of four imports at once failed after 30 s, waiting for a la
 | | Measured |
 |---|---|
 | A shared task of a hot bundle nearly fills its slot | 65 slots were killed, and those bundles read four times or more. [Two causes are mended](slot-memory.md), on one machine only, and the margin is 40 MiB |
-| The loss of a store machine stalls every run | For 30 s |
+| The loss of a store machine stalls every run | For 30 s. On one machine it now [costs 20 s, or 10 with a setting of MinIO's](racing-uploads.md) |
 | Imports are slow at this size | Logs and transactions took 255 s. The traces had not ended after 830 s, since a column of only nulls had one worker read every file again. That is mended, but not timed |
 | An inspection has no backup | On one slow worker, an inspection had used 4 CPU seconds after 409 s |
 | The first submit of a join by hash alone indexes both tables | Not ended after 440 s, for 13 billion rows |
 | Inspections are outside the window | Beside that check and just after it, three first runs did an eighth of their bundles in 70 s, and the rest in 50 s |
-| Uploads wait for a slow holder, though another key would go elsewhere | The slowest 1% of uploads of 1 MiB took 17 times the typical one |
+| Uploads in parts wait for a slow holder, though another key would go elsewhere | The slowest 1% of uploads of 1 MiB took 17 times the typical one |
 
 The second question has only half an answer. 104 slots moved 1.0 GB/s without steering, on 20 store machines. 800 moved 22 GB/s with it, on 184, until the catalog held them back.
