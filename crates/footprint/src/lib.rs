@@ -85,17 +85,22 @@ impl Footprint {
         let (resident, members) = self.read(slot, descendants);
         let tables: u64 =
             members.iter().map(|it| it.page_tables).chain(self.page_tables(slot)).sum();
+        if members.len() < 2 && tables + resident <= limit {
+            return tables + resident;
+        }
+        // A slot maps no other file. What cannot take it past the limit is no reason for a walk either.
+        let program = self.status_bytes(slot, "\nRssFile:").unwrap_or(0);
+        let excused = program.saturating_sub(self.most_for_program);
         let pages = match tables > limit / SPARSE_RATIO {
             true => resident,
-            false => self.pages(slot, descendants, (resident, members), limit - tables, may_walk),
+            false => {
+                let room = (limit - tables).saturating_add(excused);
+                self.pages(slot, descendants, (resident, members), room, may_walk)
+            }
         };
+        // One that fits only without those pages is still full.
         let held = tables + pages;
-        if held <= limit {
-            return held;
-        }
-        // A slot maps no other file. One that fits only without those pages is still full.
-        let program = self.status_bytes(slot, "\nRssFile:").unwrap_or(0);
-        held.saturating_sub(program.saturating_sub(self.most_for_program)).max(limit)
+        held.saturating_sub(excused).max(held.min(limit))
     }
 
     fn pages(
