@@ -23,6 +23,7 @@ const SPARSE_RATIO: u64 = 8;
 const REST_PER_WALK: u32 = 40;
 /// More than the files that are read usually hold.
 const FILE_BYTES: usize = 2048;
+const PAGE_TABLES: &str = "\nVmPTE:";
 
 pub struct Footprint {
     most_for_program: u64,
@@ -83,13 +84,10 @@ impl Footprint {
         may_walk: bool,
     ) -> u64 {
         let (resident, members) = self.read(slot, descendants);
-        let tables: u64 =
-            members.iter().map(|it| it.page_tables).chain(self.page_tables(slot)).sum();
-        if members.len() < 2 && tables + resident <= limit {
-            return tables + resident;
-        }
-        // A slot maps no other file. What cannot take it past the limit is no reason for a walk either.
-        let program = self.status_bytes(slot, "\nRssFile:").unwrap_or(0);
+        // A slot maps no other file than its program.
+        let [tables, program] = self.status_bytes(slot, [PAGE_TABLES, "\nRssFile:"]);
+        let tables = tables + members.iter().map(|it| it.page_tables).sum::<u64>();
+        // What cannot take it past the limit is no reason for a walk either.
         let excused = program.saturating_sub(self.most_for_program);
         let pages = match tables > limit / SPARSE_RATIO {
             true => resident,
@@ -142,16 +140,12 @@ impl Footprint {
         (own * procfs::page_size() + anonymous + mapped, members)
     }
 
-    fn page_tables(&mut self, process: &Process) -> Option<u64> {
-        self.status_bytes(process, "\nVmPTE:")
-    }
-
-    /// Only one line is parsed, since a process can give itself a name that is not text.
-    fn status_bytes(&mut self, process: &Process, label: &str) -> Option<u64> {
-        let status = self.text(process, "status".to_owned())?;
+    /// Only those lines are parsed, since a process can give itself a name that is not text.
+    fn status_bytes<const N: usize>(&mut self, process: &Process, labels: [&str; N]) -> [u64; N] {
+        let status = self.text(process, "status".to_owned()).unwrap_or_default();
         let status = String::from_utf8_lossy(&status);
-        let kib = status.split_once(label)?.1.split_whitespace().next()?;
-        Some(kib.parse::<u64>().ok()? << 10)
+        let kib = |label| status.split_once(label)?.1.split_whitespace().next()?.parse().ok();
+        labels.map(|label| kib(label).unwrap_or(0) << 10)
     }
 
     fn member(&mut self, process: &Process) -> Option<Member> {
@@ -174,7 +168,7 @@ impl Footprint {
             original: (stat.flags & StatFlags::PF_FORKNOEXEC.bits() != 0).then_some(stat.ppid),
             anonymous: anonymous_pages(&sizes) * procfs::page_size(),
             mapped: sizes.shared * procfs::page_size(),
-            page_tables: self.page_tables(process).unwrap_or(0),
+            page_tables: self.status_bytes(process, [PAGE_TABLES])[0],
             faulted: stat.minflt * procfs::page_size(),
         })
     }
@@ -301,5 +295,27 @@ mod tests {
         });
         child.wait().unwrap();
         assert!(after > before + 16_000_000, "{before}, and then {after}");
+    }
+
+    #[test]
+    fn code_that_cannot_pass_the_limit_causes_no_walk() {
+        static CODE: [u8; 16 << 20] = [1; _];
+        assert!(std::hint::black_box(&CODE).iter().step_by(4096).all(|it| *it == 1));
+        let stopped = |()| Command::new("bash").args(["-c", "kill -STOP $$"]).spawn().unwrap();
+        let mut children = [(); 2].map(stopped);
+        let processes = children.each_ref().map(|it| Process::new(it.id().cast_signed()).unwrap());
+        while processes.iter().any(|it| it.stat().unwrap().state != 'T') {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        let measure = |most_for_program, limit| {
+            let (slot, mut footprint) =
+                (Process::myself().unwrap(), Footprint::new(most_for_program));
+            (footprint.bytes(&slot, &processes.each_ref(), limit), footprint.sharing.is_some())
+        };
+        let limit = measure(0, u64::MAX).0 - CODE.len() as u64 / 2;
+        let (excused, counted) = (measure(0, limit), measure(u64::MAX, limit));
+        children.iter_mut().for_each(|it| _ = it.kill().and_then(|()| it.wait()).unwrap());
+        assert_eq!(excused, (limit, false));
+        assert!(counted.0 > limit && counted.1, "{counted:?}, {limit}");
     }
 }
