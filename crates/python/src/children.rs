@@ -26,7 +26,7 @@ use crate::shared::Shared;
 /// watchdog, which would end the whole slot.
 const CROWDED: f64 = 0.75;
 /// While functions take turns in one task, what their next turns need may take this share besides. Rows are
-/// held for them, and each template that went would be made again for every bundle.
+/// held for them, and each template or parked process that went would be made again for every bundle.
 const REPRIEVE: f64 = 0.125;
 /// What the slot's program counts for, however much of it is mapped. That depends on the page cache,
 /// which must not decide whether a function fits.
@@ -213,8 +213,7 @@ impl Children {
                 let waiting = child.state.lock().template;
                 // To walk the page tables would cost more than to fork it again.
                 let is_parked = waiting.is_some_and(|(stage, _)| stage == Stage::Parked);
-                let is_needed =
-                    !is_parked && waiting.is_some_and(|(_, used)| used.elapsed() < STALE);
+                let is_needed = waiting.is_some_and(|(_, used)| used.elapsed() < STALE);
                 let most = most + if take_turns && is_needed { self.reprieve } else { 0 };
                 let measure = if is_parked { Footprint::rough_bytes } else { Footprint::bytes };
                 let mut used = measure(&mut footprint, &slot, &processes, most);
@@ -393,6 +392,50 @@ impl Drop for Child {
         {
             self.children.zombies.lock().push((handle, process));
             self.children.reap();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a process that waits as `stage`, and was last `used` then, outlasts a look.
+    fn is_kept(children: Children, running: usize, stage: Stage, used: Instant) -> bool {
+        let children = Arc::new(children);
+        let own = [(); 2].map(|()| children.new_hold());
+        let (_running, starting) = (own[..running].to_vec(), Hold::default());
+        let (mut command, _held) = (Command::new("sleep"), starting.clone());
+        command.arg("600");
+        let child = children.start(command, &starting).unwrap();
+        child.state.lock().template = Some((stage, used));
+        children.make_room(0);
+        !child.was_evicted()
+    }
+
+    /// However slow the test is, no time has passed since.
+    fn just_now() -> Instant {
+        Instant::now() + Duration::from_hours(1)
+    }
+
+    #[test]
+    fn an_idle_template_goes_before_the_slot_is_so_full_that_it_needs_a_close_watch() {
+        let is_kept = |crowded, used| {
+            is_kept(Children { crowded, ..Children::new(0) }, 0, Stage::Interpreter, used)
+        };
+        let long_ago = Instant::now() - 2 * IDLE;
+        assert!(is_kept(ELBOW_ROOM, just_now()) && is_kept(10 * ELBOW_ROOM, long_ago));
+        assert!(!is_kept(ELBOW_ROOM, long_ago));
+    }
+
+    #[test]
+    fn only_while_functions_take_turns_does_what_they_need_have_more_room() {
+        for stage in [Stage::Parked, Stage::Paused, Stage::Imports] {
+            let is_kept = |running| {
+                let children = Children { crowded: 1, reprieve: 1 << 30, ..Children::new(0) };
+                is_kept(children, running, stage, just_now())
+            };
+            assert_eq!([1, 2].map(is_kept), [false, true]);
         }
     }
 }
