@@ -20,11 +20,11 @@ impl Costs {
 
     pub fn advice(&self, batch_rows: u64) -> Option<String> {
         // The quickest of each, since a first call also imports and warms up.
-        let fixed = self.0.iter().map(|it| it.1).min()?;
         let most = self.0.iter().map(|it| it.0).max()?;
+        let fixed = self.0.iter().filter(|it| 2 * it.0 <= most).map(|it| it.1).min()?;
         let large = self.0.iter().filter(|it| 2 * it.0 > most);
-        let of_row = large.map(|(rows, time)| (*time - fixed).as_secs_f64() / *rows as f64);
-        let of_row = of_row.reduce(f64::min).filter(|it| *it > 0.0)?;
+        let of_row = large.map(|it| it.1.saturating_sub(fixed).as_secs_f64() / it.0 as f64);
+        let of_row = of_row.reduce(f64::min)?;
         let cost = |rows: u64| of_row + fixed.as_secs_f64() / rows as f64;
         let gain = 1.0 - cost(MOST_ROWS) / cost(batch_rows);
         (gain >= LEAST_GAIN).then(|| {
@@ -55,5 +55,14 @@ mod tests {
         };
         assert!(advice(60, 1, 16_384).unwrap().contains("65536` would save about 59%"));
         assert_eq!([advice(60, 1, 65_536), advice(1, 5, 16_384)], [None, None]);
+    }
+
+    #[test]
+    fn a_large_call_that_was_the_quickest_withholds_no_advice_but_calls_of_one_size_give_none() {
+        let advice = |calls: [(usize, u64); 2]| {
+            Costs(calls.map(|(rows, ms)| (rows, Duration::from_millis(ms))).into()).advice(16_384)
+        };
+        assert!(advice([(8, 60), (8192, 59)]).unwrap().contains("would save about 75%"));
+        assert_eq!(advice([(8000, 60), (8192, 59)]), None);
     }
 }
