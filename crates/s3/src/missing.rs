@@ -140,4 +140,15 @@ mod tests {
         store.put(&"folder/other".into(), "rows".into()).await.unwrap();
         assert_eq!(verdict().await, ErrorKind::Denied);
     }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_object_that_was_made_just_after_it_was_asked_for_is_read_at_once() {
+        let (store, path, began) = (InMemory::new(), Path::from("folder/key"), Instant::now());
+        let read = || async {
+            let found = store.head(&path).await;
+            store.put(&path, "rows".into()).await.and(found)
+        };
+        confirmed(&store, &path, true, read).await.unwrap();
+        assert_eq!(began.elapsed(), Duration::from_millis(1));
+    }
 }
