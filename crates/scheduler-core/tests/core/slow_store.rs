@@ -139,8 +139,8 @@ fn on_a_slow_store_few_tasks_are_cut_for_a_small_run() {
         world.submit(Ask::new("large").only(0..400));
         world.pass(5000);
         world.submit(Ask::new("small").by("bo").only(400..420));
-        assert!(world.finish("small") < 1000);
+        assert!(world.finish("small") < 500);
         world.count(Rare::Preempted)
     };
-    assert!(cuts(0) >= 15 && cuts(2_000_000) <= 5, "{}, {}", cuts(0), cuts(2_000_000));
+    assert!(cuts(0) >= 15 && cuts(2_000_000) <= 4, "{}, {}", cuts(0), cuts(2_000_000));
 }

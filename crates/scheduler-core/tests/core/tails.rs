@@ -27,8 +27,10 @@ fn a_hot_bundle_that_outgrew_its_shared_task_is_not_left_for_the_end() {
         Box::new(|job, shared| (shared && job.bundle.0 == 7).then_some(Ending::Unshared));
     world.add_worker(1);
     runs.into_iter().for_each(|run| _ = world.finish(run));
-    let last = world.leases.iter().rposition(|(_, task)| task.bundle.0 == 7).unwrap();
-    assert!(world.count(Rare::JobUnshared) >= 3 && last < world.leases.len() / 2, "{last}");
+    let places = world.leases.iter().positions(|(_, task)| task.bundle.0 == 7).collect_vec();
+    assert!(world.count(Rare::JobUnshared) >= 3 && places[0] < 15, "{places:?}");
+    // Only the task that was already waiting may come between two of its own.
+    assert!(places.iter().tuple_windows().all(|(a, b)| b - a <= 2), "{places:?}");
 }
 
 #[test]
