@@ -191,6 +191,12 @@ impl Scheduler {
         self.fleet.budget.queue_of(id, self.now.tick).is_some()
     }
 
+    pub(super) fn reads_a_slow_store(&self, run: &Run) -> bool {
+        let Budget { store, scans, .. } = &self.fleet.budget;
+        let own = run.seat.and_then(|seat| scans.get(&seat.group));
+        own.into_iter().chain([store]).any(|flow| flow.window.is_slow(self.now.tick))
+    }
+
     /// Whether a half of it could start now, and would not only wait beside it.
     pub(super) fn store_bears_a_split(&self, id: TaskId) -> bool {
         let budget = &self.fleet.budget;

@@ -83,3 +83,36 @@ fn one_that_leaves_its_company_is_leased_whole_and_alone_also_across_takeovers()
     let alone = finish(&mut world).into_iter().filter(|it| has(it, "other") && !it.by_blocks);
     assert_eq!(alone.map(|it| it.bundle).unique().count(), 30);
 }
+
+/// The tasks of three stateless ones, and of one that keeps state.
+fn mostly_stateless(rows: Vec<u64>, store_delay_ms: u64) -> Vec<Task> {
+    let mut world = World::new(Config::default(), 0, 0, rows);
+    world.functions.store_delay_ms = Box::new(move |_| Some(store_delay_ms));
+    let runs = ["stateful", "a", "b", "c"];
+    for run in runs {
+        let splitting = if run == "stateful" { Splitting::Never } else { Splitting::Blocks };
+        world.submit(Ask { transforms_table: true, ..Ask::new(run).split(splitting) });
+    }
+    world.pass(1000);
+    world.add_worker(4);
+    runs.into_iter().for_each(|run| _ = world.finish(run));
+    world.leases.iter().map(|(_, task)| task.clone()).collect()
+}
+
+#[test]
+fn stateless_ones_share_a_bundle_that_would_evict_their_processes_only_on_a_slow_store() {
+    let shared = |rows, store_delay_ms| {
+        let tasks = mostly_stateless(vec![rows; 200], store_delay_ms);
+        tasks.iter().filter(|it| it.jobs.len() > 1).count()
+    };
+    let (small, large, slow) = (shared(3000, 10), shared(20_000, 10), shared(20_000, 1000));
+    assert!(small >= 190 && large == 0 && slow >= 180, "{small}, {large}, {slow}");
+}
+
+#[test]
+fn those_that_read_a_bundle_apart_all_do_so_before_a_lighter_one() {
+    let mut rows = vec![10_000; 50];
+    rows[7] = 20_000;
+    let tasks = mostly_stateless(rows, 10);
+    assert_eq!(tasks[..4].iter().map(|it| it.bundle.0).collect_vec(), [7; 4]);
+}
