@@ -81,7 +81,7 @@ The seven vectorised functions at once, on 8 slots, after a warm-up. These are t
 | | Shared | 3.7 | 21.5 | 1.5 | 131 |
 
 **So sharing reads 60 to 70% less, and is no faster where the CPU is the limit.** In a default slot the backlog leaves no room for parked processes, so most turns begin with a fork,
-which costs what the scan saved. Its long tasks also leave more slots idle at the end. It was kept, since the store is what limits a large cluster. That gain was not timed.
+which costs what the scan saved. Its long tasks also leave more slots idle at the end. It was kept, since the store is what limits a large cluster, but [not for every bundle](#when-sharing-loses).
 
 ## The runner
 
@@ -95,9 +95,70 @@ CPU ms a bundle outside the function, with the process's side alone.
 
 `pa.array` also skips its checks for a list of plain text, bytes or integers. A function that keeps its last batch, as DuckDB's `register` does, got the next by socket: 3 ms a bundle. Shared memory now holds up to three.
 
+## When sharing loses
+
+In a release build, the seven on 48 large bundles took 111 CPU seconds shared, and 85 alone. The load was 130 to 200, and builds took turns on 8 cores. There were two causes.
+
+1. **Walks of page tables took 8 s.** The slot's own code cannot take it past its line, but that was subtracted only after the walk. So within 35 MiB below the line, every look walked.
+2. **A fork for every turn: 396, against 50.** A fork and its load take 24 ms, and with its exit and first call about 45. A function's part of the read that it saves is 22.
+
+A slot evicts at 369 MiB, or at 433 while functions take turns. With a backlog it holds 226 itself, and its three templates 150. The seven parked would take 130 more.
+
+| Change | Logs in a bundle | Before | After | Kept |
+|---|--:|--:|--:|---|
+| No walk for the slot's code | 335,000 | 14.7 s of the slots in the kernel | 9.6 | Yes |
+| The same and the next, for the twelve with `SOURCE` | 335,000 | 5.4 | 3.0 | Yes |
+| Parked processes get the 433 too, timed with a rarer unmapping of code that was not kept | 60,000 | 346 forks, 46.8 CPU s | 146, 39.1 | Yes |
+| Besides, no fetching ahead, and freed pages returned before the turns | 335,000 | 396 forks | 359 | No |
+| Besides, half the backlog | 335,000 | 396 forks | 474, in twice the turns | No |
+| No fetching ahead for the twelve with `SOURCE` | 335,000 | 472 forks | 496 | No |
+
+So no diet makes the room on a large bundle. With the changes that were kept, the seven's CPU seconds were:
+
+| Bundles | Shared | Alone |
+|---|--:|--:|
+| 200 of 0.3 MB | 18.4 | 20.2 |
+| 96 of 3.5 MB | 39.1 | 43.4 |
+| 64 of 9 MB | 63.4 | 54.3 |
+| 48 of 20 MB | 106 | 94 |
+
+**So `transform`s now read a bundle of over 6 MB alone, if most of their scan's runs are stateless ones, unless the store is slow.** One that keeps state forks for each bundle anyway, and
+beside much SQL a parked process has little room anyway. The seven then took 16.0 and 13.8 s, against 18.5 and 19.0 before and the pool's 12.9, with equal rows. They read 4.5 GB and not 1.8.
+All twelve on 16 bundles took 19.3 and 17.8 s, against 21.3 and 17.4: no gain that shows.
+
+The scheduler does not know a slot's size, so slots of 1 GiB forgo the tenth that sharing saved them. The twelve with `SOURCE` fork for nearly every turn too, but still gain: 86 CPU s against 97.
+
+**Wrong guess:** that the walks were most of it. Without them, sharing still took a fifth more.
+
+## Where the time goes
+
+Shares of all samples on the measured cores, for 48 bundles of 20 MB. The runner's conversions are inside Python's share, and are in [its table](#the-runner).
+
+| Part | Polars, ticks | pyarrow, transfers | DuckDB, one connection | The seven, each reading alone | Twelve with `SOURCE` |
+|---|--:|--:|--:|--:|--:|
+| Python, outside the kernel | 42 | 30 | 63 | 59 | 39 |
+| Python in the kernel: forks and page faults | 4 | 2 | 3 | 2 | 12 |
+| The slot: decoding, SQL, digest and writer | 31 | 44 | 20 | 24 | 21 |
+| The slot's copies, as into shared memory | 6 | 9 | 5 | 5 | 5 |
+| The slot in the kernel: its watcher, pages and scratch | 5 | 3 | 3 | 3 | 13 |
+| Fetching and uploading | 4 | 9 | 3 | 3 | 3 |
+| The watchdog, the scheduler and the catalog | 8 | 3 | 3 | 4 | 8 |
+
+| Wall ms | Polars, ticks | pandas, prices | A row loop |
+|---|--:|--:|--:|
+| The command, until the check begins | 21 | 23 | 21 |
+| The check, of 36, 21 and 12 calls | 118 | 248 | 145 |
+| Until a slot has its first rows and a process | 79 | 55 | 68 |
+| Until that slot has no more to do | 652 | 2,254 | 6,921 |
+| Until the last slot has none | 48 | 68 | 197 |
+| The commit and its answer | 31 | 29 | 27 |
+
+On a large bundle, Python is 87% of a row loop's CPU time. On one of 4,000 logs, its 643 calls take 3 to 14 times as long as the pool's one, in plain Python. Our checks of conversions and the runner add a third to all of that again.
+
 ## What stands in the way
 
-The function's fixed cost for each call, which only its author can cut, by `BATCH_ROWS`. Then the check, which is a tenth or more of a run of two seconds and nothing of a long one.
+The function's fixed cost for each call, which only its author can cut, by `BATCH_ROWS`. Then about 0.3 s for each run, half of it the check. That is a third of a run of one second and nothing of a long one.
+Of the rest, no part but decoding is a tenth of a lone function's CPU time.
 
 In a shared scan, memory: a backlog of views into the pages, at about half the size, or crews that keep to their slots, would let processes stay parked.
 `transform_bundle` without a `SOURCE` still reads alone.
