@@ -107,13 +107,13 @@ A slot evicts at 369 MiB, or at 433 while functions take turns. With a backlog i
 | Change | Logs in a bundle | Before | After | Kept |
 |---|--:|--:|--:|---|
 | No walk for the slot's code | 335,000 | 14.7 s of the slots in the kernel | 9.6 | Yes |
-| The same and the next, for the twelve with `SOURCE` | 335,000 | 5.4 | 3.0 | Yes |
 | Parked processes get the 433 too, timed with a rarer unmapping of code that was not kept | 60,000 | 346 forks, 46.8 CPU s | 146, 39.1 | Yes |
+| Both, for the twelve with `SOURCE` on 16 bundles | 335,000 | 5.4 s of the slots in the kernel | 3.0 | Yes |
 | Besides, no fetching ahead, and freed pages returned before the turns | 335,000 | 396 forks | 359 | No |
 | Besides, half the backlog | 335,000 | 396 forks | 474, in twice the turns | No |
 | No fetching ahead for the twelve with `SOURCE` | 335,000 | 472 forks | 496 | No |
 
-So no diet makes the room on a large bundle. With the changes that were kept, the seven's CPU seconds were:
+So no diet makes the room on a large bundle. With the first two changes, and on the largest bundles also without fetching ahead, the seven's CPU seconds were:
 
 | Bundles | Shared | Alone |
 |---|--:|--:|
@@ -153,12 +153,12 @@ Shares of all samples on the measured cores, for 48 bundles of 20 MB. The runner
 | Until the last slot has none | 48 | 68 | 197 |
 | The commit and its answer | 31 | 29 | 27 |
 
-On a large bundle, Python is 87% of a row loop's CPU time. On one of 4,000 logs, its 643 calls take 3 to 14 times as long as the pool's one, in plain Python. Our checks of conversions and the runner add a third to all of that again.
+On a large bundle, Python is 87% of a row loop's CPU time. On one of 4,000 logs, its 643 calls take 3 to 14 times as long as the pool's one, in plain Python. Our checks of conversions and the runner add 33 to 100% to that.
 
 ## What stands in the way
 
 The function's fixed cost for each call, which only its author can cut, by `BATCH_ROWS`. Then about 0.3 s for each run, half of it the check. That is a third of a run of one second and nothing of a long one.
-Of the rest, no part but decoding is a tenth of a lone function's CPU time.
+Of the rest, no part but decoding and writing is a tenth of a lone function's CPU time.
 
 In a shared scan, memory: a backlog of views into the pages, at about half the size, or crews that keep to their slots, would let processes stay parked.
 `transform_bundle` without a `SOURCE` still reads alone.
