@@ -11,6 +11,6 @@ first spelling in the list, and looked for that one alone.
 **Fix:** `leaves.rs` converts text at any depth. `0x0` is a spelling of the zero address. Functions that take out several
 items first give all that match one spelling.
 
-**Test:** The last three tests of `crates/abi/tests/sql/spellings.rs`.
+**Test:** Three tests in `crates/abi/tests/sql/spellings/`.
 
 **Cost:** `array_remove_n` and `array_replace_n` give the matches that they leave the first one's spelling.

@@ -1,0 +1,225 @@
+//! Digits are read as decimal or as hex only if their base is known.
+
+use super::*;
+
+/// The last of these words, as bare hex, read beside the others.
+async fn read_bare(words: &str) -> String {
+    let sql = format!("SELECT to_int256(x) < 0 FROM (SELECT unnest([{words}]) AS x)");
+    answer(&session(), &sql.replace("$least", &format!("'{:0<64}'", 8))).await
+}
+
+#[tokio::test]
+async fn decimal_digits_among_words_of_bare_hex_are_not_read_as_decimal() {
+    assert!(read_bare("lpad('1', 64, '0'), $least").await.contains("a decimal or a hex"));
+}
+
+#[tokio::test]
+async fn sixty_four_digits_are_read_only_if_their_base_is_known() {
+    for unclear in ["'1e05'", "$least", "'12', $least"] {
+        assert!(read_bare(unclear).await.contains("a decimal or a hex"), "{unclear}");
+    }
+    let made = "to_uint256('+' || $least)::TEXT";
+    let patched = format!("coalesce({made}, '0'), 7::TEXT");
+    for decimal in [made, &patched, "'+' || $least", "'1e+05'", "'1e5'"] {
+        assert!(read_bare(decimal).await.split(' ').all(|it| it == "false"), "{decimal}");
+    }
+    assert_eq!(read_bare("substr('0xa9059cbb' || $least, 11, 64)").await, "true");
+    let text = "rpad('8', n - 936, '0')";
+    let made = format!("uint256_to_text(to_uint256('+' || {text}))");
+    for form in [
+        "#::DOUBLE > 7e63",
+        "TRY_CAST(# AS DOUBLE) < 9e63",
+        "([#]::DOUBLE[])[1] < 9e63",
+        "# < 9e63",
+    ] {
+        expect(&[
+            (&form.replace('#', text), "a decimal or a hex"),
+            (&form.replace('#', &made), "true"),
+        ])
+        .await;
+    }
+    let digits = format!("{:0<64}", 8);
+    expect(&[
+        (&format!("to_int256('0x{digits}') < 0"), "true"),
+        (&format!("to_uint256(n) < {digits}"), "true"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_conversion_reads_digits_only_if_their_base_is_known() {
+    let text = |digits: usize| format!("rpad('1', n - {}, '0')", 1000 - digits);
+    for function in ["uint256_to_text", "int256_to_text", "uint256_to_double", "int256_to_decimal"]
+    {
+        for unclear in [text(64), format!("'{:0<64}'", 1)] {
+            expect(&[(&format!("{function}({unclear})"), "a decimal or a hex")]).await;
+        }
+    }
+    for digits in [1, 4, 63, 64, 65] {
+        let (text, number) = (text(digits), format!("{:0<digits$}", 1));
+        expect(&[
+            (&format!("uint256_to_text('+' || {text})"), &number),
+            (&format!("int256_to_text('-' || {text})"), &format!("-{number}")),
+            (&format!("uint256_to_text('-' || {text})"), "out of range"),
+        ])
+        .await;
+    }
+    expect(&[
+        (&format!("uint256_to_double('0x' || {}) = power(2.0, 252)", text(64)), "true"),
+        ("uint256_to_text(lpad('10', n - 936, '0'))", "16"),
+        ("int256_to_text(repeat('f', n - 936))", "-1"),
+        ("int256_to_text('+' || rpad('6', n - 923, '0'))", "out of range"),
+        (&format!("u.most = {}", text(64)), "compared with the text"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn several_digits_are_decimal_only_if_that_is_known() {
+    let (unclear, stored) = ("a decimal or a hex", "('12' || substr(label, 9))");
+    for text in [
+        stored,
+        "(' 12' || substr(label, 9))",
+        "right(hex(unhex('0x0012')), 2)",
+        "left(n::TEXT, 2)",
+        "((n / 1000)::TEXT || (n / 500)::TEXT)",
+        &format!("coalesce({stored}, n::TEXT)"),
+        &format!("substr('0x' || {stored}, 3, 64)"),
+    ] {
+        for form in [
+            "to_uint256(#)",
+            "#::INT256",
+            "# > 15",
+            "# IN (12, 18)",
+            "# < 1.5e1",
+            "# < 15::DECIMAL(9, 2)",
+        ] {
+            expect(&[(&form.replace('#', text), unclear)]).await;
+        }
+    }
+    expect(&[
+        (&format!("{stored} BETWEEN 11 AND 19 AND {stored} <> 5 AND 1e18 > {stored}"), "true"),
+        ("to_uint256('12')::TEXT", "12"),
+        (&format!("to_uint256('{:0<50}') > 1e48", 1), "true"),
+        ("to_uint256(coalesce(trim(n::TEXT), '0'))::TEXT", "1000"),
+        ("to_uint256(([n]::TEXT[])[1])::TEXT", "1000"),
+        ("to_uint256('007' || substr(label, 9))::TEXT", "7"),
+        (&format!("to_uint256('0x' || {stored})::TEXT"), "18"),
+        (&format!("to_uint256('+' || {stored})::TEXT"), "12"),
+        (&format!("to_int256('+' || '-' || {stored})::TEXT"), "-12"),
+        ("to_uint256('ff' || substr(label, 9))", "write `'0x' || x` for hex"),
+        (&format!("{stored}::INT"), "12"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_piece_of_hex_is_not_cast_as_decimal() {
+    let hex = "hex(unhex('0x0012' || substr(label, 9)))";
+    for piece in [
+        "right(#, 2)",
+        "substr(#, 3)",
+        "ltrim(substr(#, 3), '0')",
+        "ltrim(upper(#), '0X')",
+        "replace(#, '0x', '')",
+        "split_part(#, 'x', 2)",
+        "regexp_replace(#, '^0x0*', '')",
+        "string_to_array(#, 'x')[2]",
+        "substr(#, 3, 2) || substr(#, 5, 2)",
+        "concat('00', right(#, 2))",
+        "right(substr(#, 3, 64), 2)",
+        "right(coalesce(#, label), 2)",
+        "right('0x' || right(#, 2), 2)",
+        "CASE WHEN n > 0 THEN right(#, 2) ELSE '0' END",
+        "encode(unhex(#), 'hex')",
+    ] {
+        let piece = format!("({})", piece.replace('#', hex));
+        let refusal = "is hex without `0x`";
+        expect(&[
+            (&format!("{piece}::BIGINT"), refusal),
+            (&format!("TRY_CAST({piece} AS DOUBLE)"), refusal),
+            (&format!("[{piece}]::DECIMAL(38, 0)[]"), refusal),
+            (&format!("('0x' || {piece})::BIGINT"), "18"),
+            (&format!("('+' || {piece})::DECIMAL(38, 0)"), "12"),
+        ])
+        .await;
+    }
+    expect(&[
+        (&format!("{hex}::BIGINT + left({hex}, 6)::BIGINT + length({hex})::BIGINT"), "42"),
+        (&format!("split_part(n || '-' || {hex}, '-', 1)::BIGINT"), "1000"),
+        ("substr(hex(word), 3, 64)::DOUBLE > 1e47", "true"),
+    ])
+    .await;
+}
+
+/// As a table's text, of which nothing is known.
+fn unmarked(text: &str) -> String {
+    format!("(CASE WHEN n > 0 THEN '{text}' ELSE label END)")
+}
+
+#[tokio::test]
+async fn a_cast_fails_on_digits_that_were_cut_out_of_unmarked_hex() {
+    let doubt = "a decimal or a hex";
+    for whole in ["0x0012", "0012", "ab12", r"\x0012", "tx 0x0012", "0x7-0x12", "5-00000012"] {
+        let whole = unmarked(whole);
+        for piece in [
+            "right(#, 2)",
+            "substr(upper(#), length(#) - 1)",
+            "right(right(#, 3), 2)",
+            "reverse(left(reverse(#), 2))",
+            "regexp_replace(#, '^.*(..)$', '\\1')",
+            "regexp_match(#, '(..)$')[1]",
+            "left(right(#, 2), 1) || right(#, 1)",
+            "concat_ws('', left(right(#, 2), 1), right(#, 1))",
+            "array_to_string([left(right(#, 2), 1), right(#, 1)], '')",
+            "coalesce(right(#, 2), '0')",
+            "CASE WHEN n < 0 THEN hex(short) ELSE right(#, 2) END",
+            "(SELECT max(right(#, 2)) FROM t)",
+            "(WITH a AS (SELECT right(#, 2) AS p FROM t GROUP BY 1) SELECT max(p) FROM a)",
+            "(SELECT max(p) FROM (SELECT unnest([right(#, 2)]) AS p FROM t UNION SELECT '0'))",
+        ] {
+            let piece = format!("({})", piece.replace('#', &whole));
+            expect(&[
+                (&format!("{piece}::BIGINT"), doubt),
+                (&format!("TRY_CAST({piece} AS DOUBLE)"), doubt),
+                (&format!("[{piece}]::INT[]"), doubt),
+                (&format!("('0x' || {piece})::BIGINT"), "18"),
+                (&format!("('+' || {piece})::BIGINT"), "12"),
+            ])
+            .await;
+        }
+    }
+    let rounds = "WITH RECURSIVE r AS (SELECT label AS p, 0 AS i, 0 AS v FROM t UNION ALL \
+                  SELECT right(CASE WHEN i >= 0 THEN '0x0012' ELSE p END, 2), i + 1, TRY_CAST(p AS INT) FROM r \
+                  WHERE i < 2) SELECT max(v) FROM r";
+    assert!(answer(&table().await, rounds).await.contains(doubt));
+    expect(&[("coalesce(substr('0012' || substr(label, 9), 3, 64), '0')::INT", doubt)]).await;
+}
+
+#[tokio::test]
+async fn a_cast_takes_the_pieces_that_owe_nothing_to_hex() {
+    for (whole, piece, expected) in [
+        ("2024-10-01", "substr(#, 1, 4)", "2024"),
+        ("2024-10-01", "substr(#, 3, 2)", "24"),
+        ("2020-10-20T12:30:00Z", "substr(#, 12, 2)", "12"),
+        ("2024-10-01", "replace(#, '-', '')", "20241001"),
+        ("12_0_3", "split_part(#, '_', 1)", "12"),
+        ("12", "split_part(#, '_', 1)", "12"),
+        ("0xab12cd-12", "split_part(#, '-', 2)", "12"),
+        ("0xab12cd-12", "substr(#, 10)", "12"),
+        ("0xab12cd-12", "regexp_match(#, '-(.*)')[1]", "12"),
+        ("0xab12cd-34", "replace(#, '0xab12cd-', '')", "34"),
+        ("1,234,567", "replace(#, ',', '')", "1234567"),
+        ("1234", "replace(#, ',', '')", "1234"),
+        ("12", "lpad(#, 4, '0')", "12"),
+        ("[123456789]", "substr(#, 2, 9)", "123456789"),
+        ("0x0001", "right(#, 2)", "1"),
+        ("12", "split_part('0xab-' || #, '-', 2)", "12"),
+        ("", "left(left(n::TEXT, 3), 2) || #", "10"),
+        ("", "left(to_char(DATE '2024-10-01', '%Y%m%d'), 4) || #", "2024"),
+    ] {
+        let piece = piece.replace('#', &unmarked(whole));
+        let later = format!("(SELECT max(p::BIGINT) FROM (SELECT {piece} AS p FROM t))");
+        expect(&[(&format!("({piece})::BIGINT"), expected), (&later, expected)]).await;
+    }
+}
