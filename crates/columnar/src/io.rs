@@ -52,6 +52,8 @@ struct Pool {
     /// The scans that have requests left to make. Only the oldest borrows.
     borrowers: BTreeSet<u64>,
     is_near: bool,
+    /// The process is close to its limit, whatever the pool holds.
+    is_short: bool,
     reads: Speed,
     uploads: Speed,
 }
@@ -98,6 +100,7 @@ impl Pool {
     fn pressure(&self) -> Pressure {
         let staying = self.total() - self.used[Use::Sending as usize];
         match staying * 10 / self.limits.total.max(1) {
+            _ if self.is_short => Pressure::Full,
             ..8 => Pressure::Low,
             8 => Pressure::Tight,
             _ => Pressure::Full,
@@ -108,7 +111,7 @@ impl Pool {
         let backlog = self.used[Use::Buffered as usize] + self.used[Use::Sending as usize];
         // Work that piles up behind a slow line is better left to another machine.
         let is_behind = self.uploads >= Speed::Slow && backlog > self.limits.total / 6;
-        backlog == 0 || (self.total() <= self.limits.total && !is_behind)
+        backlog == 0 || (self.total() <= self.limits.total && !is_behind && !self.is_short)
     }
 }
 
@@ -125,6 +128,15 @@ impl Io {
     /// What is held beyond them is not taken back. [`Self::room`] waits for it to leave.
     pub fn set_limits(&self, limits: Limits) {
         self.pool.send_modify(|pool| pool.limits = limits);
+    }
+
+    /// Meanwhile nothing is lent, no output is held back, and writers wait until all is stored.
+    pub fn set_short_of_memory(&self, is_short: bool) {
+        self.pool.send_if_modified(|it| std::mem::replace(&mut it.is_short, is_short) != is_short);
+    }
+
+    pub fn is_short_of_memory(&self) -> bool {
+        self.pool.borrow().is_short
     }
 
     pub fn spawn<T: Send + 'static>(
@@ -278,6 +290,7 @@ impl Borrower {
             let most = self.read_ahead.min(pool.limits.read_ahead);
             pool.reads == Speed::Fast
                 && !pool.is_near
+                && !pool.is_short
                 && pool.borrowers.first() == Some(&self.place)
                 && pool.used[Use::Input as usize] + bytes <= most
                 && pool.total() + bytes <= pool.limits.total / 4 * 3

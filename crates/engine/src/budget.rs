@@ -79,6 +79,11 @@ impl Budget {
         if row_wise { self.usable / 2 } else { self.usable / 5 }
     }
 
+    /// Those of a shared task, while the slot is close to its limit all the same.
+    pub fn writers_when_short(self) -> usize {
+        self.writers(false) / 2
+    }
+
     /// The most that one may hold. Among many, few write much, so these may add up to more than there is.
     pub fn writer(self, row_wise: bool, consumers: usize) -> usize {
         (self.writers(row_wise) / consumers.max(1)).clamp(MIN_WRITER, MAX_WRITER)

@@ -25,5 +25,5 @@ pub use fault::Fault;
 pub use function::{Batches, Call, Function, Input, Printer, Route};
 pub use inspect::{Room, inspect};
 pub use rebundle_sql::bind_checks;
-pub use slot::{CHECKPOINT_INTERVAL, run, serve};
+pub use slot::{CHECKPOINT_INTERVAL, run, serve, serve_guarded};
 pub use step_cache::StepCache;

@@ -21,6 +21,8 @@ const TRUSTED_FOR: Duration = Duration::from_secs(2);
 const SPARSE_RATIO: u64 = 8;
 /// A rough figure walks the page tables for at most this part of the time.
 const REST_PER_WALK: u32 = 40;
+/// A slot's program counts towards its memory, but always leaves it this much.
+const LEAST_DATA_BYTES: u64 = 96 << 20;
 /// More than the files that are read usually hold.
 const FILE_BYTES: usize = 2048;
 
@@ -255,6 +257,11 @@ fn inherited<'a>(forks: impl Iterator<Item = &'a Member>, all: &[Member]) -> u64
 
 fn find(members: &[Member], pid: i32) -> Option<&Member> {
     members.iter().find(|member| member.pid == pid)
+}
+
+/// As much of its program as counts against a slot's `limit`.
+pub fn most_for_program(limit: u64) -> u64 {
+    limit.saturating_sub(LEAST_DATA_BYTES)
 }
 
 pub fn anonymous_pages(sizes: &StatM) -> u64 {

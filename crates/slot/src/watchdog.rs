@@ -26,9 +26,6 @@ const BYTES_PER_SECOND: f64 = 16e9;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
-/// A slot's program counts towards its memory, but always leaves it this much.
-const LEAST_DATA_BYTES: u64 = 96 << 20;
-
 /// Room for a few libraries that each start a thread for every core.
 const MAX_THREADS: i64 = 1024;
 
@@ -53,7 +50,7 @@ pub async fn watch(pid: i32, memory: u64, folder: &Path, scratch_limit: u64) -> 
 /// Returns once the family of `pid` holds more than `limit` bytes, or has too many threads.
 async fn memory_and_threads(pid: i32, limit: u64, files_in_ram: &AtomicU64) -> ExitCause {
     let (mut processes, mut listed) = (family(pid), Instant::now());
-    let mut footprint = Footprint::new(limit.saturating_sub(LEAST_DATA_BYTES));
+    let mut footprint = Footprint::new(rebundle_footprint::most_for_program(limit));
     loop {
         // Listing reads a file for each thread, so it is done less often than measuring.
         if listed.elapsed() >= LONGEST_PAUSE {

@@ -1,19 +1,30 @@
 //! Keeps freed pages for the next task while the slot is far from its limit, and sheds what it can near that.
 //!
-//! As it comes, the allocator returns them after a second, and the kernel then clears them again for
-//! the next large bundle or the next run. But a second's freed pages, and the code that has planned a
+//! As it comes, the allocator returns them after some seconds, and the kernel then clears them again for
+//! the next large bundle or the next run. But freed pages, and the code that has planned a
 //! hundred queries, each take more than the [budget](crate::budget) leaves for both.
 
 use std::ffi::c_long;
+use std::time::Duration;
+use std::{io, thread};
 
-use mimalloc::sys::mi_option_purge_delay;
+use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
 use procfs::process::Process;
-use rebundle_footprint::unmap_program;
+use rebundle_columnar::Io;
+use rebundle_footprint::{most_for_program, unmap_program};
 
 const KEPT_MS: c_long = 60_000;
 const BRIEFLY_MS: c_long = 20;
 /// Code that is still run comes back at once, so it is shed only when this much more has been mapped.
 const LEAST_SHED_BYTES: u64 = 32 << 20;
+/// By default only whole huge pages go back, which a few small blocks can each hold on to.
+const SMALL_PIECE_KIB: c_long = 64;
+/// Of the limit. What is left above the second must hold one function's turn.
+const CLOSE_PERCENT: u64 = 84;
+const SHORT_PERCENT: u64 = 86;
+/// About the fastest that a function fills fresh pages.
+const BYTES_PER_SECOND: f64 = 4e9;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(4);
 
 pub struct FreedPages {
     limit: u64,
@@ -59,6 +70,36 @@ impl FreedPages {
             mimalloc::collect(true);
         }
     }
+}
+
+/// Starts a thread that returns every freed page whenever the process is close to its `limit`. While
+/// that is not enough, it has the writers give back memory.
+///
+/// Like the watchdog, it looks again before the room that is left could be used up.
+pub fn guard(limit: u64, pool: Io) -> io::Result<()> {
+    let Ok(slot) = Process::myself() else { return Ok(()) };
+    let held = move || Resident::of(&slot).map(|it| it.data + it.code.min(most_for_program(limit)));
+    let (close, short) = (limit / 100 * CLOSE_PERCENT, limit / 100 * SHORT_PERCENT);
+    let watch = move || {
+        loop {
+            let mut bytes = held().unwrap_or(0);
+            if bytes > close {
+                return_all();
+                bytes = held().unwrap_or(0);
+            }
+            pool.set_short_of_memory(bytes > short);
+            let pause = close.saturating_sub(bytes) as f64 / BYTES_PER_SECOND;
+            thread::sleep(Duration::from_secs_f64(pause).max(SHORTEST_PAUSE));
+        }
+    };
+    thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+fn return_all() {
+    let usual = mimalloc::option_get(mi_option_arena_purge_min_size);
+    mimalloc::option_set(mi_option_arena_purge_min_size, SMALL_PIECE_KIB);
+    mimalloc::collect(true);
+    mimalloc::option_set(mi_option_arena_purge_min_size, usual);
 }
 
 impl Resident {

@@ -1,8 +1,8 @@
-//! The slot's process: four threads, of which one computes.
+//! The slot's process: five threads, of which one computes.
 //!
 //! One thread reads requests and answers at once those that need no work, one sends progress, one
-//! talks to the store, and the main one runs functions. So a busy function delays neither a split
-//! nor a transfer.
+//! talks to the store, one watches the memory, and the main one runs functions. So a busy function
+//! delays neither a split nor a transfer.
 
 mod control;
 mod freed;
@@ -36,14 +36,28 @@ pub(crate) const STACK_BYTES: usize = 64 << 20;
 /// in the same order. Any other moves to fresh pages when an arena is added, and raises the peak.
 pub fn run() -> anyhow::Result<()> {
     let input = BufReader::new(io::stdin());
-    stacker::grow(STACK_BYTES, || serve(input, io::stdout(), CHECKPOINT_INTERVAL))
+    stacker::grow(STACK_BYTES, || {
+        serve_guarded(input, io::stdout(), CHECKPOINT_INTERVAL, freed::guard)
+    })
 }
 
+/// For a slot that shares its process, whose size therefore says nothing of its own.
+///
 /// Blocks the calling thread, which must not be inside a Tokio runtime.
 pub fn serve(
+    input: impl BufRead + Send + 'static,
+    output: impl Write + Send + 'static,
+    checkpoint_interval: Duration,
+) -> anyhow::Result<()> {
+    serve_guarded(input, output, checkpoint_interval, |_, _| Ok(()))
+}
+
+/// Before any task, `guard` gets the slot's limit, and the pool that it can tell when memory is short.
+pub fn serve_guarded(
     mut input: impl BufRead + Send + 'static,
     output: impl Write + Send + 'static,
     checkpoint_interval: Duration,
+    guard: fn(u64, Io) -> io::Result<()>,
 ) -> anyhow::Result<()> {
     let mut line = String::new();
     input.read_line(&mut line)?;
@@ -81,6 +95,7 @@ pub fn serve(
         .build()?;
     let io = Io::on(transfers.handle().clone())
         .with_cache(setup.cache.clone().map(rebundle_cache::Cache::new));
+    guard(setup.memory, io.clone())?;
     let result = runtime.block_on(queue::work(setup, requests, outbox, checkpoint_interval, io));
     runtime.shutdown_background();
     transfers.shutdown_background();

@@ -124,10 +124,28 @@ impl World {
     }
 
     pub fn slot_with(&self, store: StoreAccess, memory: u64, checkpoints: Duration) -> Slot {
+        self.guarded_slot(store, memory, checkpoints, |_, _| Ok(()))
+    }
+
+    pub fn slot_that_is_short_of_memory(&self) -> Slot {
+        self.guarded_slot(self.access(), 512 << 20, Duration::from_secs(3600), |_, pool| {
+            pool.set_short_of_memory(true);
+            Ok(())
+        })
+    }
+
+    fn guarded_slot(
+        &self,
+        store: StoreAccess,
+        memory: u64,
+        checkpoints: Duration,
+        guard: fn(u64, rebundle_columnar::Io) -> std::io::Result<()>,
+    ) -> Slot {
         let (slot_input, input) = std::io::pipe().unwrap();
         let (output, slot_output) = std::io::pipe().unwrap();
         let serve = move || {
-            rebundle_engine::serve(BufReader::new(slot_input), slot_output, checkpoints).unwrap();
+            let input = BufReader::new(slot_input);
+            rebundle_engine::serve_guarded(input, slot_output, checkpoints, guard).unwrap();
         };
         let thread = thread::Builder::new().stack_size(32 << 20).spawn(serve).unwrap();
         Slot { thread: Some(thread), ..self.link(input, output, store, memory) }

@@ -69,6 +69,27 @@ fn a_crowd_shares_one_read_and_those_that_write_much_give_back_their_memory() {
     assert!(world.rows(&shared[most].results) == world.rows(&alone.results));
 }
 
+#[test]
+fn writers_give_back_memory_while_the_slot_is_short_of_it() {
+    let world = World::new();
+    let logs =
+        world.table("logs", &[logs(&Shape { rows: 30_000, width: 99, ..Shape::default() })], 9000);
+    let [usual, short] = [world.slot(), world.slot_that_is_short_of_memory()].map(|mut slot| {
+        let text = |at| format!("SELECT block_number, id, data FROM logs WHERE id <> {at}");
+        let runs = Vec::from_iter((0..20).map(|at| slot.submit(&text(at), &[&logs])));
+        let task = slot.start(&runs.iter().collect_vec(), runs[0].all());
+        let shared = slot.follow(&task, |_, _| {});
+        assert!(
+            shared.iter().all(|it| (&it.ending, it.row_count()) == (&Ending::Finished, 29_999))
+        );
+        let files = shared.iter().flat_map(|it| &it.results).map(|it| it.files.len());
+        let rows = shared.iter().step_by(7).map(|it| world.rows(&it.results)).collect_vec();
+        (files.max().unwrap(), rows)
+    });
+    assert!(usual.0 == 1 && short.0 > 1, "{} and {} files", usual.0, short.0);
+    assert!(usual.1 == short.1);
+}
+
 const ALL_BLOCKS: Span = Span { start: 0, end: BUNDLE_BLOCKS };
 
 #[test]

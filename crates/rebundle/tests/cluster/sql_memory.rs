@@ -201,6 +201,31 @@ fn distinct_counts_of_one_group_spill() {
 }
 
 #[test]
+fn distinct_decimals_are_counted_and_added_up_beside_a_count_that_spills() {
+    let rows = 100_000;
+    let amount = "(n / 2)::decimal(38, 0)";
+    let totals = format!(
+        "count(distinct data) + count(distinct {amount}) + sum(distinct {amount})::bigint \
+         + (2 * avg(distinct {amount}) filter (where n < 8))::bigint"
+    );
+    let sql = format!("select block_number, {totals} as x from t group by 1");
+    assert_total(&with_rows(rows, 1024), &sql, rows + rows / 2 + (0..rows / 2).sum::<u64>() + 3);
+}
+
+#[test]
+fn a_window_that_cannot_spill_fails_before_its_slot_is_killed() {
+    let cluster = with_rows(300_000, 1024);
+    for (call, what) in [
+        ("count(distinct data) over (order by n)", "aggregate keeps"),
+        ("length(lag(data, 290000) over (order by n))", "a window's frame"),
+    ] {
+        cluster.write("f.sql", format!("select block_number, {call} as x from t"));
+        let run = cluster.run("run f.sql --into total --per-bundle");
+        run.exits(1).says("more memory than a slot has").says(what);
+    }
+}
+
+#[test]
 fn a_distinct_count_beside_a_first_value_spills() {
     let rows = 100_000;
     let cluster = with_rows(rows, 1024);

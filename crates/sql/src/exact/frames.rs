@@ -22,7 +22,7 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use itertools::Itertools;
 
-use super::refuse;
+use super::{Unspilled, refuse};
 
 /// The aggregates whose value lists their rows.
 pub const LISTING: [&str; 2] = ["array_agg", "string_agg"];
@@ -36,7 +36,7 @@ const PACKED_STATES: usize = 1024;
 
 /// Runs after type coercion.
 #[derive(Debug)]
-pub struct ExactFrames;
+pub struct ExactFrames(pub Unspilled);
 
 impl FunctionRewrite for ExactFrames {
     fn name(&self) -> &str {
@@ -64,7 +64,9 @@ impl FunctionRewrite for ExactFrames {
             let is_listed = LISTING.iter().chain(&MONOTONIC).any(|it| *it == function.name());
             // Backwards, the frame of a `DISTINCT` would move.
             if totals || is_listed || call.params.distinct {
-                *function = Arc::new(Forwards { function: Arc::clone(function), totals }.into());
+                let memory = call.params.distinct.then_some(self.0);
+                *function =
+                    Arc::new(Forwards { function: Arc::clone(function), totals, memory }.into());
                 return Ok(Transformed::yes(expr));
             }
         }
@@ -78,6 +80,17 @@ struct Forwards {
     function: Arc<AggregateUDF>,
     /// Whether a frame that moves is kept as a [`Queue`].
     totals: bool,
+    /// For its distinct values.
+    memory: Option<Unspilled>,
+}
+
+impl Forwards {
+    fn watched(&self, values: Box<dyn Accumulator>) -> Box<dyn Accumulator> {
+        match self.memory {
+            Some(memory) => memory.watch(values),
+            None => values,
+        }
+    }
 }
 
 impl AggregateUDFImpl for Forwards {
@@ -106,7 +119,7 @@ impl AggregateUDFImpl for Forwards {
     }
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        self.function.accumulator(args)
+        self.function.accumulator(args).map(|it| self.watched(it))
     }
 
     fn groups_accumulator_supported(&self, args: AccumulatorArgs) -> bool {
@@ -122,7 +135,7 @@ impl AggregateUDFImpl for Forwards {
 
     fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         if !self.totals {
-            return self.function.create_sliding_accumulator(args);
+            return self.function.create_sliding_accumulator(args).map(|it| self.watched(it));
         }
         let aggregate = AggregateExprBuilder::new(Arc::clone(&self.function), args.exprs.to_vec())
             .schema(Arc::new(args.schema.clone()))

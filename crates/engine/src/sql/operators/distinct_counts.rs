@@ -1,8 +1,9 @@
-//! Counts distinct values by sorting them, for a second try. DataFusion keeps all of a group's in memory,
+//! Counts or adds up distinct values by sorting them, for a second try. DataFusion keeps all of a group's in memory,
 //! unless nothing else is distinct and its other totals are simple.
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::error::Result;
@@ -72,15 +73,20 @@ fn by_sorts(groups: &Aggregate) -> Result<Option<LogicalPlan>> {
     Ok(Some(LogicalPlan::Aggregate(groups)))
 }
 
-/// A distinct count, with its value. That is null in the rows which its filter leaves out.
+/// A distinct count, sum or mean, with its value. That is null in the rows which its filter leaves out.
 fn counted(call: &Expr, input: &DFSchema) -> Option<(AggregateFunction, Expr)> {
     let Expr::AggregateFunction(call) = call.clone().unalias() else { return None };
-    let ("count", true, [value], []) =
+    let (name @ ("count" | "sum" | "avg"), true, [value], []) =
         (call.func.name(), call.params.distinct, &call.params.args[..], &call.params.order_by[..])
     else {
         return None;
     };
-    value.get_type(input).ok().filter(|it| it.is_string() || it.is_binary() || it.is_integer())?;
+    // Their equal values sort together, and their sums owe nothing to the order.
+    let is_exact = |it: &DataType| it.is_integer() || it.is_decimal();
+    let is_plain = |it: &DataType| {
+        it.is_string() || it.is_binary() || matches!(it, DataType::Timestamp(..) | DataType::Date32)
+    };
+    value.get_type(input).ok().filter(|it| is_exact(it) || name == "count" && is_plain(it))?;
     let value = match &call.params.filter {
         Some(filter) => when(Expr::clone(filter), value.clone()).end().ok()?,
         None => value.clone().unalias(),

@@ -9,10 +9,13 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type, UInt64Type};
 use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::error::Result;
+use prefetch_index::prefetch_index;
 use rebundle_abi::dense::cast_layout;
 use rebundle_kernels::{NULL, same};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+
+const AHEAD: usize = 16;
 
 /// The first and the last of some [`ordinals`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +150,15 @@ pub fn home(hash: u32, slots: usize) -> usize {
     ((u64::from(hash) * slots as u64) >> 32) as usize
 }
 
+/// Asks for the slot of a hash that comes some rows after `row`. A search's branches are too hard to
+/// foresee for the processor to get that far by itself.
+#[inline(always)]
+pub fn fetch_home<T>(slots: &[T], hashes: &[u32], row: usize) {
+    if let Some(&later) = hashes.get(row + AHEAD) {
+        prefetch_index(slots, home(later, slots.len()));
+    }
+}
+
 /// Numbers keys in the order in which they first come.
 #[derive(Clone)]
 pub struct KeySet {
@@ -192,6 +204,7 @@ impl KeySet {
     /// Appends the number of each of these `keys`, none of which is null.
     pub fn add(&mut self, keys: &Keys, numbers: &mut Vec<u32>) {
         numbers.extend(keys.hashes.iter().enumerate().map(|(row, &hash)| {
+            fetch_home(&self.slots, &keys.hashes, row);
             let key = keys.bytes.at(row);
             let slot = self.slot(hash, key);
             match self.slots[slot].1 {
@@ -204,11 +217,19 @@ impl KeySet {
     /// The number of each, or [`NULL`].
     pub fn find(&self, keys: &Keys) -> Vec<u32> {
         // Within a pass no load waits for another, so their misses of the cache overlap.
-        let first = |&hash: &u32| self.with_hash(hash).next().unwrap_or(NULL);
-        let mut numbers = Vec::from_iter(keys.hashes.iter().map(first));
-        for (row, number) in numbers.iter_mut().enumerate().filter(|it| *it.1 != NULL) {
-            if !same(self.key(*number), keys.bytes.at(row)) {
-                *number = self.slots[self.slot(keys.hashes[row], keys.bytes.at(row))].1;
+        let first = |(row, &hash): (usize, &u32)| {
+            fetch_home(&self.slots, &keys.hashes, row);
+            self.with_hash(hash).next().unwrap_or(NULL)
+        };
+        let mut numbers = Vec::from_iter(keys.hashes.iter().enumerate().map(first));
+        for row in 0..numbers.len() {
+            if let Some(&later) = numbers.get(row + AHEAD) {
+                // A key may lie in two lines of the cache. For no key, these are just wasted.
+                prefetch_index(&self.bytes, later as usize * self.width);
+                prefetch_index(&self.bytes, (later as usize + 1) * self.width);
+            }
+            if numbers[row] != NULL && !same(self.key(numbers[row]), keys.bytes.at(row)) {
+                numbers[row] = self.slots[self.slot(keys.hashes[row], keys.bytes.at(row))].1;
             }
         }
         if let Some(nulls) = &keys.nulls {

@@ -91,7 +91,8 @@ impl SoughtHashes {
 
     pub fn add(&mut self, hashes: &[u32], times: Option<keys::Times>) {
         times.into_iter().for_each(|it| it.add_to(&mut self.times));
-        for &hash in hashes {
+        for (row, &hash) in hashes.iter().enumerate() {
+            keys::fetch_home(&self.slots, hashes, row);
             if 2 * self.len >= self.slots.len() && !self.grow() {
                 return;
             }

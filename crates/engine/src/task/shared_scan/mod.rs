@@ -159,7 +159,10 @@ impl<'a> SharedScan<'a> {
 
     /// Takes memory back from those that hold the most, so the many that write little keep theirs.
     async fn fit_writers(&mut self) {
-        let (lease, Some(most)) = (self.lease, self.writers) else { return };
+        let (lease, runner) = (self.lease, self.runner);
+        let is_short = self.consumers.len() > 1 && runner.stores.io.is_short_of_memory();
+        let most = is_short.then(|| runner.budget.writers_when_short()).or(self.writers);
+        let Some(most) = most else { return };
         while self.consumers.iter().map(|it| it.files.held()).sum::<usize>() > most
             && let Some(turn) = self.consumers.iter().position_max_by_key(|it| it.files.held())
         {

@@ -18,6 +18,7 @@ use datafusion::physical_expr::window::{
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rebundle_columnar::unpinned;
+use rebundle_sql::Unspilled;
 
 use super::kernels::{condition, standard};
 use super::totals::{Total, lists};
@@ -200,8 +201,9 @@ impl Pass {
             if !long.held.is_empty() {
                 held_bytes += 2 * visible_bytes(&kept);
             }
-            self.memory
-                .try_resize(long.totals().fold(held_bytes, |all, total| all + total.size()))?;
+            let total_bytes = long.totals().map(|total| total.size()).sum();
+            self.memory.try_resize(held_bytes + total_bytes)?;
+            self.unspilled().fit_values(total_bytes)?;
             held.push(unpin(kept)?);
             file.append_batch(&unpin(rows)?)?;
         }
@@ -234,10 +236,20 @@ impl Pass {
                 Source::Scratch { ahead, .. } => ahead.try_next().await?,
             };
             long.look_at(&self.windows, rows)?;
-            // A frame cannot spill, so it may go past its share, as far as the slot's own limit.
-            let _counted_if_it_fits =
-                self.memory.try_grow(visible_bytes(&long.frames[0].record_batch));
+            // A frame cannot spill, so it may go past its share.
+            let frame_bytes = visible_bytes(&long.frames[0].record_batch);
+            let _counted_if_it_fits = self.memory.try_grow(frame_bytes);
+            // The rows that wait for later ones are not copied, and so count half.
+            let waiting = match &long.source {
+                Source::Input(batches) => batches.iter().map(visible_bytes).sum(),
+                Source::Scratch { .. } => 0,
+            };
+            self.unspilled().fit_rows(frame_bytes + waiting / 2)?;
         }
+    }
+
+    fn unspilled(&self) -> Unspilled {
+        Unspilled::new(&self.context.memory_pool().memory_limit())
     }
 
     /// The next rows, if they are of the same partition as `first_row`.
