@@ -41,6 +41,8 @@ In one profile of the mixed dozen's first dry run on 16 bundles, the sorts fell 
 to 4,160. Two other pairs showed no gain in CPU time beyond their noise. The machine's load was about 250, so **the gain in wall time is not measured.**
 A third of what is left is the kernel's, since each inspection is a new process. A lone worker of 8 slots runs one user's inspections one at a time.
 
+On hex text, `fingerprints` then took 507 of the index's 1,260 samples, mostly in testing digits one by one. A hash of 64 digits is now decoded at once.
+
 ## What still grows
 
 - A new version reads only its new files, but merges the whole index: up to 256 inspections, each with two requests for each segment.

@@ -89,6 +89,47 @@ The test build has 25 MiB more code, so a release build should peak near 470. Th
 
 **Wrong guess:** that the size of the bundle mattered. The one of 8 million logs peaked lower than the one of 3 million.
 
+## What a crowded slot held
+
+a664e414 still lost slots in most runs of `bench/run day` (16 bundles of 200,000 logs, one ten times that, 11 million prices). A sampling allocator gave the heap at its peak, in MiB:
+
+| Resident | Code | Live heap | Of that: output | Fetched input | A step's rows | Prices and tokens | Plans |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 496 | 90 | 288 | about 120 | 36 | 34 | 31 | about 15 |
+| 494 | 123 | 250 | about 80 | 38 | 24 | 37 | about 15 |
+
+So about 120 MiB was neither code nor live. The slot looked at its size four times a second, and a function fills that much in 30 ms. mimalloc waits four times its purge delay, and returns only whole
+huge pages. And shed code comes back as 90 MiB, since the kernel maps the 203 MiB of it in large pieces. Nothing told the writers of any of this.
+
+A thread now looks as often as the watchdog does. Above 84% of the limit it returns freed pages in pieces of 64 KiB. Above 86% the pool lends nothing, writers wait for their uploads, and those of a shared task keep half as much.
+Each row is the same day on eight slots, on a busy machine, sampled every 20 ms. The two in the middle ran from a RAM disk, where code maps 20 MiB less.
+
+| | Runs | Highest peak of each, MiB | Slots killed |
+|---|--:|--:|--:|
+| a664e414 | 7 | 495 to 511 | In five runs |
+| Looking often, and returning whole huge pages | 4 | 491 to 510 | Not counted |
+| Returning small pieces | 4 | 455 to 493 | Not counted |
+| **And the writers give way** | 14 | 441 to 451 | None |
+
+The hundred took 48.7 CPU s, against 54.7 with the kills. Its output is 8.9% larger than the pool's.
+
+**Wrong guesses:** that the plans were large, and that huge pages were the cause. Without those, data still reached 404 MiB.
+
+**Not chosen:** to stop counting the program, which all slots share. That would raise the limit by another name.
+
+## What cannot spill
+
+Queries on 8 million rows in one bundle, in a default slot, before and after:
+
+| Shape | Before | After |
+|---|---|---|
+| A distinct count or sum of decimals, beside another | Killed | Done, at 305 MiB. It sorts, as text and integers did |
+| A running distinct count; a partition's median | Killed | Fails, and names what it keeps |
+| Distinct doubles, five distinct counts, a group's list, a frame to the partition's end | Fails, with its cause | The same |
+| A frame of millions of rows, by ties or by `lead` | Unfinished after 100 s, at up to 509 MiB | Unfinished after 100 s. A frame is refused at 156 MiB |
+
+A long frame is copied for each batch, so its time is quadratic.
+
 ## Still open
 
 With its pool of 236 MiB full, that shared task has 410 MiB of data. The rest was not traced. It includes decoded pages, a step's rows, plans, freed pages, and the buffers of 73 sockets.

@@ -33,6 +33,11 @@ pub fn fingerprints(hashes: &dyn Array) -> Result<Vec<Option<u128>>, ArrowError>
         |bytes: &[u8]| xxh3_128(&bytes[bytes.iter().take_while(|it| **it == 0).count()..]);
     let fingerprint = |hash: &[u8]| {
         let digits = hash.strip_prefix(b"0x").or(hash.strip_prefix(b"0X")).unwrap_or(hash);
+        // For the usual width. Testing its digits one by one took two fifths of an index's time.
+        let mut word = [0; 32];
+        if digits.len() == 2 * word.len() && const_hex::decode_to_slice(digits, &mut word).is_ok() {
+            return of_bytes(&word);
+        }
         if digits.iter().all(u8::is_ascii_hexdigit) {
             let whole = [&b"0"[..digits.len() % 2], digits].concat();
             return of_bytes(&const_hex::decode(whole).expect("pairs of hex digits"));
@@ -215,6 +220,19 @@ mod tests {
         }
         assert_eq!(folder.path().read_dir().unwrap().count(), 20);
         seen.repeats().unwrap()
+    }
+
+    #[test]
+    fn a_hash_has_one_fingerprint_in_any_width_and_spelling() {
+        let bytes = [&[0][..], &[0xab; 31]].concat();
+        let (full, short) = (const_hex::encode(&bytes), const_hex::encode(&bytes[1..]));
+        let texts =
+            [format!("0x{full}"), full.to_uppercase(), format!("0x0{short}"), short.clone()];
+        let others = [format!("0x0x{short}"), format!("0g{short}")];
+        let all = texts.iter().chain(&others).map(String::as_bytes).chain([&bytes[..]]);
+        let found = fingerprints(&arrow::array::BinaryArray::from_iter_values(all)).unwrap();
+        let is_it = found.iter().map(|it| *it == Some(xxh3_128(&bytes[1..]))).collect_vec();
+        assert_eq!(is_it, [true, true, true, true, false, false, true]);
     }
 
     #[test]
