@@ -114,6 +114,11 @@ fn every_promise_holds_beside_refreshes() {
 }
 
 #[test]
+fn a_rerun_that_has_ceded_a_bundle_gets_it_though_an_older_run_has_written_it_since() {
+    assert_eq!(simulate(&Scenario::with_appends(7_101_212)).violation, None);
+}
+
+#[test]
 fn a_refresh_that_commits_over_any_rows_is_caught() {
     let mut broken = broken(|scenario| {
         *scenario = Scenario::with_refreshes(scenario.seed);

@@ -260,8 +260,7 @@ pub(super) fn checked_run(
             flow: None,
             columns_read: Default::default(),
             python: Box::new(rebundle_model::slot_link::PythonFacts {
-                // A crowd is there to compete for places, which runs that share need not.
-                transforms_table: request.function.transforms_table() && !env.scenario.is_crowd(),
+                transforms_table: request.function.transforms_table(),
                 ..Default::default()
             }),
             preview: Vec::new(),

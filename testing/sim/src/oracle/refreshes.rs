@@ -4,11 +4,11 @@
 
 use itertools::Itertools;
 use rebundle_catalog_core::records::TableKind;
-use rebundle_model::refresh::{PlanQuestion, RefreshPlan, Remaking};
+use rebundle_model::refresh::{PlanQuestion, RefreshPlan};
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleId, JobId, RunId, RunSeq, TableId};
 
-use super::{Oracle, Promise, Swap, Verdict, ensure};
+use super::{Oracle, Promise, Run, Swap, Verdict, ensure};
 use crate::refreshes::RefreshEvent;
 
 /// A refresh may leave a table as it is once it has made it from so many inputs.
@@ -94,8 +94,7 @@ impl Oracle {
             ensure!(is_later || is_same, Promise::P7, "{id} went back to earlier input");
         }
         let Some(remaking) = run.open.remaking() else { return Ok(run.opened.seq) };
-        let is_owed = |it: &Remaking| it.beside.contains(&remaking.steps[0].run);
-        let catches_up = old.and_then(|it| it.open.remaking()).is_some_and(is_owed);
+        let catches_up = self.was_ceded_by(remaking.steps[0].run, run.opened.table, id.bundle);
         self.refresh_events.extend(catches_up.then_some(RefreshEvent::CaughtUp));
         ensure!(
             old.is_none_or(|it| it.function == run.function) || catches_up,
@@ -110,6 +109,18 @@ impl Oracle {
             RefreshEvent::RemadeFromTarget
         });
         Ok(place)
+    }
+
+    /// Whether that run has settled the bundle by ceding it to a refresh, and only older runs have written it since.
+    fn was_ceded_by(&self, seq: RunSeq, table: TableId, bundle: BundleId) -> bool {
+        let has_settled = |(id, run): (_, &Run)| {
+            run.opened.seq == seq
+                && self.settled(id, bundle).is_some_and(|it| !self.has_committed(it))
+        };
+        let since = self.history(table, bundle).iter().rev().take_while(|it| it.seq < seq);
+        let mut refreshes = since.filter_map(|it| self.runs[&it.by.run].open.remaking());
+        refreshes.any(|it| it.beside.contains(&seq))
+            && self.writers(table).into_iter().any(has_settled)
     }
 
     /// Whether the job is a refresh's, and its table is no longer as that had planned.
