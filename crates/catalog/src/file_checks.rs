@@ -2,15 +2,18 @@
 //!
 //! A look outlasts the request that began it, and what it finds is kept until its job can be
 //! decided. So however slow the store is, each try of a commit gets further than the last.
+//!
+//! What is found ahead of a commit counts only for a moment, since the file may be lost meanwhile. The
+//! scheduler has it renewed just before the commit leaves. A commit that is held up looks for itself.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, OptionFuture, Shared, lazy};
+use futures::future::{BoxFuture, OptionFuture, Shared, join_all, lazy, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use moka::future::Cache;
 use object_store::{GetOptions, ObjectStore};
 
@@ -35,8 +38,10 @@ const ROUND: Duration = Duration::from_secs(5);
 const LULL: Duration = Duration::from_millis(500);
 /// A result that nobody has asked for in this long is dropped.
 const KEPT_FOR: Duration = Duration::from_hours(1);
-/// What was found ahead of a commit counts this long, which a full backlog needs. The file may be lost since.
-const FRESH_FOR: Duration = Duration::from_secs(15);
+/// What was found ahead of a commit counts this long. That is less than a [`ROUND`].
+const FRESH_FOR: Duration = Duration::from_secs(2);
+/// For this long after a file was read, which a full backlog needs, its size and ETag renew that.
+const RENEWABLE_FOR: Duration = Duration::from_secs(15);
 
 pub type Look = Shared<BoxFuture<'static, Sighting>>;
 
@@ -47,6 +52,15 @@ pub struct FileChecks {
     comparer: Comparer,
     /// By job and key. Each job has its files looked at anew.
     begun: Cache<(JobId, String), Look>,
+    /// The looks that have ended ahead of their commits.
+    early: Cache<(JobId, String), Early>,
+}
+
+#[derive(Clone)]
+struct Early {
+    sighting: Sighting,
+    read: Instant,
+    seen: Instant,
 }
 
 impl FileChecks {
@@ -57,12 +71,21 @@ impl FileChecks {
             comparer: Comparer::new(inspector.clone()),
             inspector,
             begun: Cache::builder().time_to_idle(KEPT_FOR).build(),
+            early: Cache::builder().time_to_live(RENEWABLE_FOR).build(),
         }
     }
 
     /// One sighting for each file, in order.
     pub async fn for_commits(self: Arc<Self>, lookups: Vec<Lookup>) -> Vec<Sighting> {
         let deadline = Instant::now() + ROUND;
+        for subject in lookups.iter().filter(|it| it.sides.is_none()).map(subject) {
+            if let Some(early) = self.early.remove(&subject).await
+                && early.seen.elapsed() < FRESH_FOR
+            {
+                let look = ready(early.sighting).boxed().shared();
+                let _ = self.begun.get_with(subject, ready(look)).await;
+            }
+        }
         let found = until_lull(&lookups, self.looks(&lookups).await, deadline).await;
         self.forget_used(&lookups, &found).await;
         let otherwise =
@@ -70,17 +93,28 @@ impl FileChecks {
         found.into_iter().map(|it| it.unwrap_or(otherwise.clone())).collect()
     }
 
-    /// Begins what the jobs' commits will find done. Yields each job once all its looks have ended.
+    /// Begins or renews what the jobs' commits will find done. Yields each job once all its looks have ended.
     pub async fn ahead<'a>(
         self: &'a Arc<Self>,
         lookups: &'a [Lookup],
     ) -> impl Stream<Item = JobId> + 'a {
-        let by_job =
-            lookups.iter().zip(self.looks(lookups).await).into_group_map_by(|it| &it.0.job);
+        let mut reads = Vec::new();
+        for lookup in lookups {
+            reads.push(self.renew(lookup).await);
+        }
+        let looks = izip!(lookups, self.looks(lookups).await, reads);
+        let by_job = looks.into_group_map_by(|it| &it.0.job);
         FuturesUnordered::from_iter(by_job.into_iter().map(async |(job, looks)| {
-            for (lookup, look) in looks {
+            let found = join_all(looks.iter().map(|it| it.1.clone())).await;
+            for ((lookup, _, read), sighting) in looks.into_iter().zip(found) {
                 // Its commit is to meet the store's trouble for itself, if that lasts.
-                if !is_final(&look.await) {
+                if !is_final(&sighting) {
+                    self.early.invalidate(&subject(lookup)).await;
+                    self.forget(lookup).await;
+                } else if lookup.sides.is_none() {
+                    let seen = Instant::now();
+                    let early = Early { sighting, read: read.unwrap_or(seen), seen };
+                    self.early.insert(subject(lookup), early).await;
                     self.forget(lookup).await;
                 }
             }
@@ -88,12 +122,25 @@ impl FileChecks {
         }))
     }
 
-    /// Call it once [`Self::ahead`] has ended. A commit that is held up for long then looks again.
-    pub async fn expire(&self, lookups: &[Lookup]) {
-        tokio::time::sleep(FRESH_FOR).await;
-        for lookup in lookups.iter().filter(|it| it.sides.is_none()) {
-            self.forget(lookup).await;
+    /// Begins a lookup in place of a read, if the file was lately read and sound. Gives the time of that.
+    async fn renew(self: &Arc<Self>, lookup: &Lookup) -> Option<Instant> {
+        let Early { sighting, read, .. } = self.early.get(&subject(lookup)).await?;
+        let is_sound = lookup.sides.is_none() && sighting == sound(&lookup.file);
+        if !is_sound || read.elapsed() >= RENEWABLE_FOR {
+            return None;
         }
+        let (this, owned) = (self.clone(), lookup.clone());
+        let look = async move {
+            let Lookup { job, file, .. } = &owned;
+            match this.sight(&file.key, Sighting::StoreError).await {
+                Sighting::Found { bytes, etag } if bytes == file.bytes && has_etag(file, &etag) => {
+                    sighting
+                }
+                _ => this.examine(&owned, Some(this.reading(&job.run, vec![file.clone()]))).await,
+            }
+        };
+        let _ = self.begin(lookup, look).await;
+        Some(read)
     }
 
     async fn looks(self: &Arc<Self>, lookups: &[Lookup]) -> Vec<Look> {
@@ -110,9 +157,17 @@ impl FileChecks {
 
     async fn look(self: &Arc<Self>, lookup: &Lookup, reading: Option<Reading<Condition>>) -> Look {
         let (this, owned) = (self.clone(), lookup.clone());
+        self.begin(lookup, async move { this.examine(&owned, reading).await }).await
+    }
+
+    /// Unless the file has a look already.
+    async fn begin(
+        &self,
+        lookup: &Lookup,
+        look: impl Future<Output = Sighting> + Send + 'static,
+    ) -> Look {
         let begin = lazy(|_| {
-            let look = tokio::spawn(async move { this.examine(&owned, reading).await });
-            look.map(|it| it.unwrap_or(Sighting::StoreError)).boxed().shared()
+            tokio::spawn(look).map(|it| it.unwrap_or(Sighting::StoreError)).boxed().shared()
         });
         self.begun.get_with(subject(lookup), begin).await
     }
@@ -160,7 +215,7 @@ impl FileChecks {
     /// Right bytes are reported under the recorded ETag, whatever ETag they have now.
     async fn examine(&self, lookup: &Lookup, reading: Option<Reading<Condition>>) -> Sighting {
         let Lookup { job, file, is_read, .. } = lookup;
-        let sound = Sighting::Found { bytes: file.bytes, etag: file.etag.clone() };
+        let sound = sound(file);
         // A file that has been read whole needs no lookup. Of any other, that tells what is wrong.
         let read = OptionFuture::from(reading.clone().map(|it| it.of(&file.key))).await;
         let denial = format!("{} is listed, but cannot be read", file.key);
@@ -237,6 +292,10 @@ async fn until_lull(
         }
     }
     found
+}
+
+fn sound(file: &DataFile) -> Sighting {
+    Sighting::Found { bytes: file.bytes, etag: file.etag.clone() }
 }
 
 fn is_final(sighting: &Sighting) -> bool {
@@ -323,8 +382,29 @@ mod tests {
         let (checks, lookups) = staged(1, 1).await;
         assert_eq!(checks.ahead(&lookups).await.count().await, 1);
         checks.store.delete(&"0".into()).await.unwrap();
-        checks.expire(&lookups).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
         assert!(!matches!(checks.for_commits(lookups).await[..], [Sighting::Found { .. }]));
+    }
+
+    /// No worker is there to read, so only a lookup can find a file sound.
+    #[tokio::test(start_paused = true)]
+    async fn a_lookup_renews_a_recent_read_of_a_file_that_has_not_changed() {
+        for (seconds, is_written_over, is_renewed) in
+            [(10, false, true), (10, true, false), (15, false, false)]
+        {
+            let (checks, mut lookups) = staged(1, 1).await;
+            assert_eq!(checks.ahead(&lookups).await.count().await, 1);
+            lookups[0].is_read = true;
+            tokio::time::sleep(Duration::from_secs(seconds)).await;
+            if is_written_over {
+                checks.store.put(&"0".into(), "b".into()).await.unwrap();
+            }
+            let _ = tokio::time::timeout(ROUND, checks.ahead(&lookups).await.count()).await;
+            let began = Instant::now();
+            let found = checks.for_commits(lookups.clone()).await;
+            assert_eq!(found == [sound(&lookups[0].file)], is_renewed, "{seconds} s");
+            assert!(!is_renewed || began.elapsed().is_zero());
+        }
     }
 
     #[tokio::test(start_paused = true)]

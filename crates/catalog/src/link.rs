@@ -97,7 +97,6 @@ async fn prepare(shared: Shared, commits: Vec<Commit>, scheduler: Sender<Inspect
     while let Some(jobs) = ended.next().await {
         scheduler.send(InspectRequest::Prepared(jobs));
     }
-    shared.file_checks.expire(&lookups).await;
 }
 
 async fn converse(shared: Shared, Link { tx, rx }: Link<Reply, Request>) {

@@ -16,6 +16,8 @@ use crate::run::Run;
 
 /// The commits in a request, until the catalog has shown that it takes more.
 const FIRST_QUOTA: usize = 64;
+/// The next may have this many times what one was granted. A limit on swaps grants two seconds' worth at once.
+const QUOTA_GROWTH: usize = 6;
 const SUBMITS_LULL: Duration = Duration::from_millis(400);
 const LONGEST_WAIT_FOR_SUBMITS: Duration = Duration::from_secs(1);
 const LIMIT_REMEMBERED: Duration = Duration::from_secs(8);
@@ -76,8 +78,10 @@ impl Quota {
             self.limited = Some((now, if deferred > 0 { Limit::Swaps } else { Limit::Store }));
             let taken = sent - deferred - unchecked;
             self.commits = taken + taken / 4 + 2;
+        } else if !self.is_limited(now) {
+            self.commits = self.commits.max(sent * QUOTA_GROWTH);
         } else if sent >= self.commits {
-            self.commits += if self.is_limited(now) { self.commits / 2 } else { self.commits };
+            self.commits += self.commits / 2;
         }
         self.commits = self.commits.min(MAX_CALLS_PER_REQUEST);
     }
@@ -126,7 +130,8 @@ impl Scheduler {
             let has_lane = !is_limited
                 && queue.has_small_run()
                 && queue.awaited().values().all(|it| !it.has_small_run);
-            (at_once && (has_lane || self.is_last_batch())).then_some(now)
+            let is_urgent = at_once && (has_lane || self.is_last_batch());
+            is_urgent.then_some(now).or_else(|| self.batch_passes())
         } else if self.is_stuck_on_resends() {
             Some(self.batch_gathered())
         } else if at_once
@@ -136,6 +141,16 @@ impl Scheduler {
         } else {
             Some(self.batch_gathered())
         }
+    }
+
+    /// When a part-filled batch stops waiting for a lone request, whose reply is probably lost. Not while
+    /// that one might yet reveal a limit.
+    fn batch_passes(&self) -> Option<Tick> {
+        let (link, now) = (&self.catalog, self.now.tick);
+        let before = link.queue.awaited().values().exactly_one().ok()?;
+        let overdue = before.sent + link.pace.timeout(0, true);
+        (link.quota.commits > FIRST_QUOTA && !link.quota.is_limited(now))
+            .then(|| overdue.max(self.batch_gathered()))
     }
 
     fn has_long_stretches(&self) -> bool {
@@ -197,7 +212,8 @@ impl Scheduler {
         {
             // Failing its run would not end a panic here, since a sealed job must still be sent.
             self.for_run(job.run.clone(), |it| {
-                let is_seen = it.catalog.queue.take_sighting(&job);
+                it.catalog.kept_files.leave_line(&job);
+                let is_seen = it.catalog.queue.take_sighting(&job, it.now.tick);
                 if let Some((sent, sealed)) = it.sealed_mut(&job) {
                     seen.extend(is_seen.then_some(commits.len()));
                     *sent.commits += 1;
@@ -289,6 +305,8 @@ impl Scheduler {
             // If every answer is late, asking again would go on for ever.
             if self.catalog.queue.take_heard_open(&job) {
                 self.resend(job);
+            } else if self.runs[&job.run].is_small() {
+                self.catalog.queue.ask_first(job);
             } else {
                 self.catalog.queue.ask(job);
             }

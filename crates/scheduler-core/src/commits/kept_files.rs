@@ -2,6 +2,7 @@
 //!
 //! Only the catalog knows those files, and it judges them at the swap as ever. This just keeps a commit
 //! back until the reading has ended, so that no request waits for the store, or is sent in vain.
+//! The catalog trusts a reading only for a moment, so one that has waited in line is renewed as its turn nears.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -20,12 +21,23 @@ const ENOUGH_JOBS: usize = 256;
 const GATHER_FOR: Duration = Duration::from_millis(200);
 /// A commit then goes anyway, and shows in its run's status what it waits for.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// The readings for this many of the next requests are renewed, once they are this old.
+const REQUESTS_AHEAD: usize = 3;
+const RENEW_AFTER: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub(super) struct KeptFiles {
     /// Each run's with the time at which they go.
     due: BTreeMap<RunId, (Tick, Vec<Commit>)>,
     asked: IndexMap<JobId, Tick>,
+    /// The jobs in line, each with the time of its reading or last renewal.
+    read: IndexMap<JobId, Tick>,
+}
+
+impl KeptFiles {
+    pub fn leave_line(&mut self, job: &JobId) {
+        self.read.swap_remove(job);
+    }
 }
 
 impl Scheduler {
@@ -46,7 +58,7 @@ impl Scheduler {
     }
 
     pub(super) fn ask_to_prepare(&mut self) {
-        let (KeptFiles { due, asked }, now) = (&mut self.catalog.kept_files, self.now.tick);
+        let (KeptFiles { due, asked, .. }, now) = (&mut self.catalog.kept_files, self.now.tick);
         let goes = |run: &RunId, (at, commits): &mut (Tick, Vec<Commit>)| {
             *at <= now
                 || commits.len() >= ENOUGH_JOBS
@@ -66,8 +78,33 @@ impl Scheduler {
     pub(crate) fn on_prepared(&mut self, jobs: Vec<JobId>) {
         for job in jobs {
             if self.catalog.kept_files.asked.swap_remove(&job).is_some() {
-                self.catalog.queue.looked(job, false);
+                self.catalog.kept_files.read.insert(job.clone(), self.now.tick);
+                self.catalog.queue.looked(job, None);
             }
+        }
+    }
+
+    /// For when the catalog has answered, which shows that the line moves. No commit waits for this.
+    pub(super) fn renew_readings(&mut self) {
+        let (link, now) = (&mut self.catalog, self.now.tick);
+        if link.kept_files.read.is_empty() || link.quota.is_limited(now) {
+            return;
+        }
+        let mut aged = Vec::new();
+        for job in link.queue.next_in_line(REQUESTS_AHEAD, MAX_CALLS_PER_REQUEST) {
+            if let Some(at) =
+                link.kept_files.read.get_mut(job).filter(|at| now - **at >= RENEW_AFTER)
+            {
+                *at = now;
+                aged.push(job.clone());
+            }
+        }
+        let commit =
+            |job| Some(Commit { manifest: self.sealed_mut(&job)?.1.manifest.clone(), job });
+        for commits in
+            aged.into_iter().filter_map(commit).collect_vec().chunks(MAX_CALLS_PER_REQUEST)
+        {
+            self.out.act(Action::Inspected(InspectReply::Prepare(commits.to_vec())));
         }
     }
 
@@ -75,13 +112,13 @@ impl Scheduler {
         let is_overdue = |_: &JobId, asked: &mut Tick| self.now.tick - *asked >= PATIENCE;
         for (job, _) in self.catalog.kept_files.asked.extract_if(.., is_overdue) {
             self.out.count(Rare::LookGivenUp);
-            self.catalog.queue.looked(job, false);
+            self.catalog.queue.looked(job, None);
         }
     }
 
     pub(crate) fn give_up_on_kept_files(&mut self) {
-        let KeptFiles { due, asked } = mem::take(&mut self.catalog.kept_files);
+        let KeptFiles { due, asked, .. } = mem::take(&mut self.catalog.kept_files);
         let due = due.into_values().flat_map(|(_, commits)| commits).map(|it| it.job);
-        asked.into_keys().chain(due).for_each(|job| self.catalog.queue.looked(job, false));
+        asked.into_keys().chain(due).for_each(|job| self.catalog.queue.looked(job, None));
     }
 }

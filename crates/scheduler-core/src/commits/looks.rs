@@ -76,7 +76,7 @@ impl Scheduler {
                 && (now - since >= PATIENCE_WITH_FIRST
                     || run.is_none_or(|it| it.sealed <= first.waiting.len() as u64))
             {
-                first.waiting.drain(..).for_each(|it| self.catalog.queue.looked(it.job, false));
+                first.waiting.drain(..).for_each(|it| self.catalog.queue.looked(it.job, None));
                 (first.since, first.is_given_up) = (None, true);
             }
             run.is_some()
@@ -88,7 +88,7 @@ impl Scheduler {
         for jobs in &mem::take(&mut self.catalog.looks.due).into_iter().chunks(AT_ONCE) {
             let looks = &mut self.catalog.looks;
             let Some(link) = self.fleet.next_responsive(looks.last_link) else {
-                jobs.for_each(|it| self.catalog.queue.looked(it.job, false));
+                jobs.for_each(|it| self.catalog.queue.looked(it.job, None));
                 continue;
             };
             let jobs = jobs.collect_vec();
@@ -108,7 +108,7 @@ impl Scheduler {
             if let Some(run) = self.runs.get_mut(&job.run).filter(|_| !is_seen) {
                 run.sound_files = 0;
             }
-            self.catalog.queue.looked(job, is_seen);
+            self.catalog.queue.looked(job, is_seen.then_some(self.now.tick));
         }
     }
 
@@ -118,7 +118,7 @@ impl Scheduler {
         };
         for (job, _) in self.catalog.looks.asked.extract_if(.., is_lost) {
             self.out.count(Rare::LookGivenUp);
-            self.catalog.queue.looked(job, false);
+            self.catalog.queue.looked(job, None);
         }
     }
 }

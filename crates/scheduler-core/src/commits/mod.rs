@@ -128,6 +128,7 @@ impl Scheduler {
             ReplyBody::Jobs(answers) => {
                 let in_flight = self.catalog.queue.awaited().len();
                 self.on_job_answers(id, answers);
+                self.renew_readings();
                 self.catalog.pace.resize(now, id, Duration::from_millis(queue_ms), in_flight);
                 self.catalog.pace.answered(now, id, lookups, self.catalog.quota.is_limited(now));
             }

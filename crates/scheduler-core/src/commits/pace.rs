@@ -9,7 +9,8 @@
 //!
 //! Full batches go as soon as there is room in a window. It narrows while answers are late or lookups
 //! slow, and widens otherwise. So the catalog's queue stays short, but does not run empty while some
-//! requests wait for the store or for a lost reply.
+//! requests wait for the store or for a lost reply. A window that has been refused or has gone unused says
+//! nothing of what the catalog takes now, so it has to grow again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -49,6 +50,8 @@ const WIDEST_WINDOW: usize = 48;
 const QUEUE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(250));
 /// An answer that takes longer than this has probably queued at the store, which that does not show.
 const SLOW_ANSWER: Duration = Duration::from_millis(1600);
+/// The window halves each time that so long passes without half of it in flight.
+const UNUSED_FOR: Duration = Duration::from_secs(2);
 const REMEMBERED_ANSWERS: usize = 7;
 const REMEMBERED_REQUESTS: usize = 256;
 
@@ -72,6 +75,7 @@ pub(crate) struct Pace {
     quickest: Option<Duration>,
     /// By how much the window is wider than the least.
     extra: usize,
+    last_used: Tick,
     late_in_a_row: u32,
     timeouts_in_a_row: u32,
 }
@@ -88,22 +92,23 @@ impl Pace {
     }
 
     pub fn full_batches_at_once(&self) -> usize {
-        LEAST_WINDOW + if self.gap.is_some() { 0 } else { self.extra }
+        LEAST_WINDOW + self.extra
     }
 
     /// For an answer about jobs, before [`Self::answered`]. A window that is not used does not widen.
     pub(super) fn resize(&mut self, now: Tick, id: RequestId, queue: Duration, in_flight: usize) {
         let Some(wait) = self.unanswered.get(&id).map(|(sent, _)| now - *sent) else { return };
+        let is_used = in_flight * 2 >= self.full_batches_at_once();
+        if is_used {
+            self.last_used = now;
+        }
         // A lone late reply may only have been delayed on its way.
         let is_slow = |limit| wait > limit && self.waits.back().is_some_and(|it| *it > limit);
-        if is_slow(SLOW_ANSWER) {
+        if is_slow(SLOW_ANSWER) || queue > QUEUE.1 * 2 {
             self.extra /= 2;
         } else if queue > QUEUE.1 || is_slow(SLOW_ANSWER * 3 / 4) {
             self.extra = self.extra.saturating_sub(1);
-        } else if queue < QUEUE.0
-            && wait < SLOW_ANSWER * 3 / 4
-            && in_flight * 2 >= self.full_batches_at_once()
-        {
+        } else if queue < QUEUE.0 && wait < SLOW_ANSWER * 3 / 4 && is_used && self.gap.is_none() {
             self.extra = (self.extra + 1).min(WIDEST_WINDOW - LEAST_WINDOW);
         }
     }
@@ -136,6 +141,9 @@ impl Pace {
             (self.gap, self.linger, self.late_in_a_row, self.extra) = (None, None, 0, 0);
             self.answered_at.clear();
             self.waits.clear();
+        }
+        while now - self.last_used >= UNUSED_FOR && self.extra > 0 {
+            (self.extra, self.last_used) = (self.extra / 2, self.last_used + UNUSED_FOR);
         }
         if commits.is_some() {
             self.last_batch = Some(now);
@@ -198,6 +206,7 @@ impl Pace {
             return;
         }
         self.requests_refused += 1;
+        self.extra = 0;
         self.last_refused = self.last_sent.unwrap_or_default();
         // Requests that left before the last back-off say nothing about the pace since.
         if self.backed_off.is_some_and(|newest| id <= newest) {
@@ -230,6 +239,19 @@ mod tests {
         let now = pace.not_before();
         pace.sent(now, id, Some(1));
         (now, id)
+    }
+
+    #[test]
+    fn the_window_is_narrow_when_the_pace_after_a_refusal_ends() {
+        let mut pace = Pace { extra: 30, ..Pace::default() };
+        let (_, id) = send(&mut pace);
+        pace.refused(id);
+        while pace.gap.is_some() {
+            let (now, id) = send(&mut pace);
+            pace.resize(now, id, Duration::ZERO, LEAST_WINDOW);
+            pace.answered(now, id, Duration::ZERO, false);
+        }
+        assert_eq!(pace.full_batches_at_once(), LEAST_WINDOW);
     }
 
     #[test]

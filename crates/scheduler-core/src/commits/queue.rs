@@ -6,12 +6,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
+use std::time::Duration;
 
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 use rebundle_model::catalog_link::RequestId;
 use rebundle_model::{JobId, RunId, Tick};
 
 use crate::{IndexMap, IndexSet};
+
+/// A full backlog takes up to 20 s. A commit that waits longer has been held up, and its files may be lost since.
+const SIGHTING_COUNTS_FOR: Duration = Duration::from_secs(25);
 
 #[derive(Default)]
 pub(crate) struct CommitQueue {
@@ -21,8 +25,8 @@ pub(crate) struct CommitQueue {
     recording: IndexSet<JobId>,
     /// Their files are being looked up or read. Each has what it would be recorded with, once it is.
     looking: BTreeMap<JobId, Option<Line>>,
-    /// A worker has found their files. That counts for their first commit.
-    seen: BTreeSet<JobId>,
+    /// When a worker has found their files. That counts for their first commit.
+    seen: IndexMap<JobId, Tick>,
     /// Those of small runs, which go before all others.
     lane: VecDeque<JobId>,
     /// Runs take turns.
@@ -75,14 +79,14 @@ impl CommitQueue {
         self.looking.insert(job, None);
     }
 
-    pub(super) fn looked(&mut self, job: JobId, is_seen: bool) {
+    pub(super) fn looked(&mut self, job: JobId, seen: Option<Tick>) {
         let Some(line) = self.looking.remove(&job) else { return };
-        self.seen.extend(is_seen.then(|| job.clone()));
+        self.seen.extend(seen.map(|at| (job.clone(), at)));
         line.into_iter().for_each(|line| self.recorded(job.clone(), line));
     }
 
-    pub(super) fn take_sighting(&mut self, job: &JobId) -> bool {
-        self.seen.remove(job)
+    pub(super) fn take_sighting(&mut self, job: &JobId, now: Tick) -> bool {
+        self.seen.swap_remove(job).is_some_and(|at| now - at < SIGHTING_COUNTS_FOR)
     }
 
     /// They may have waited for long.
@@ -134,6 +138,10 @@ impl CommitQueue {
         self.asks.push_back(job);
     }
 
+    pub(super) fn ask_first(&mut self, job: JobId) {
+        self.asks.push_front(job);
+    }
+
     pub(super) fn reject(&mut self, job: JobId) {
         self.rejected.insert(job.clone());
         self.ask(job);
@@ -159,6 +167,20 @@ impl CommitQueue {
         }
         (self.last_turn, self.is_in_turn) = (Some(run), true);
         job
+    }
+
+    /// About what so many `requests` of this `size` will take from the runs' lines.
+    pub(super) fn next_in_line(
+        &self,
+        requests: usize,
+        size: usize,
+    ) -> impl Iterator<Item = &JobId> {
+        let has_had_turn = |(run, _): &(&RunId, _)| Some(*run) <= self.last_turn.as_ref();
+        let lines = self.unsent.iter();
+        let lines = lines.clone().skip_while(has_had_turn).chain(lines.take_while(has_had_turn));
+        let turns = iproduct!(0..requests, lines.map(|(_, line)| line).collect_vec());
+        let turns = turns.flat_map(move |(turn, line)| line.iter().skip(turn * size).take(size));
+        turns.take(requests * size)
     }
 
     pub(super) fn end_turn(&mut self) {

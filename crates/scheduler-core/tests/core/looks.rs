@@ -1,9 +1,11 @@
 //! Staged files are looked up ahead of their commits, and kept ones are read.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use rebundle_model::JobId;
+use rebundle_model::api::nodes::Faults;
 use rebundle_model::catalog_link::RequestBody;
 use rebundle_scheduler_core::{Config, Event, Rare};
 
@@ -91,4 +93,50 @@ fn a_commit_that_keeps_files_waits_until_they_are_read_or_that_is_given_up() {
         world.finish("same");
         assert_eq!((sent.get(), world.status("same").unchanged), (600, 600));
     }
+}
+
+#[test]
+fn a_reading_that_waits_in_a_backlog_is_renewed_just_before_its_commit_leaves() {
+    let config = Config { workers_look_after: Some(50), ..Config::default() };
+    let mut world = World::new(config, 8, 4, vec![10; 3000]);
+    world.functions.row_digest = Some(1);
+    world.step(Event::InspectionLinkOpened);
+    let tables = ["a", "b", "c"];
+    tables.iter().for_each(|it| _ = world.submit(Ask::new(&format!("{it}0")).table(it)));
+    tables.iter().for_each(|it| _ = world.finish(&format!("{it}0")));
+    world.set_faults(Faults { requests_per_minute: Some(200), ..Faults::NONE });
+    let readings = Rc::new(RefCell::new(BTreeMap::<JobId, Vec<u64>>::new()));
+    let ages = Rc::new(RefCell::new(Vec::new()));
+    let noted = Rc::clone(&readings);
+    world.on_prepare = Box::new(move |now, jobs| {
+        jobs.iter().for_each(|it| noted.borrow_mut().entry(it.clone()).or_default().push(now));
+    });
+    let noted = Rc::clone(&ages);
+    world.on_request = Box::new(move |now, request| {
+        let RequestBody::Jobs { commits, .. } = &request.body else { return };
+        for times in commits.iter().map(|it| readings.borrow()[&it.job].clone()) {
+            noted.borrow_mut().push((now - times[0], now - times[times.len() - 1], times.len()));
+        }
+    });
+    tables.iter().for_each(|it| _ = world.submit(Ask::new(&format!("{it}1")).table(it)));
+    tables.iter().for_each(|it| _ = world.finish(&format!("{it}1")));
+    let ages = ages.take();
+    assert!(ages.iter().filter(|(first, ..)| *first > 2000).count() > 2000, "no backlog");
+    assert_eq!(ages.iter().find(|(_, last, count)| *last > 1300 || *count > 3), None);
+}
+
+#[test]
+fn what_a_worker_has_seen_does_not_count_for_a_commit_that_is_held_up() {
+    let (mut world, by_catalog) = world();
+    world.submit(Ask::new("fix"));
+    world.until(|it| it.count(Rare::SeenByWorker) > 0);
+    world.set_faults(Faults { jobs_per_minute: Some(1), ..Faults::NONE });
+    world.pass(20_000);
+    let counts = world.status("fix").counts;
+    world.pass(25_000);
+    let before = by_catalog.get();
+    world.set_faults(Faults::NONE);
+    world.finish("fix");
+    assert!(counts.committing > 20, "{counts:?}");
+    assert!(by_catalog.get() - before + 2 >= counts.committing + counts.unresolved);
 }

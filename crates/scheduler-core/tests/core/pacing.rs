@@ -102,6 +102,21 @@ fn a_reply_lost_at_the_very_end_costs_a_few_hundred_milliseconds() {
 }
 
 #[test]
+fn a_reply_lost_in_the_middle_holds_up_no_later_commit() {
+    let mut world = World::new(Config::default(), 2, 4, vec![1000; 3000]);
+    world.submit(Ask::new("fix"));
+    let committed = |world: &World| world.status("fix").counts.committed;
+    world.until(|it| committed(it) > 300);
+    world.lose_replies = 1;
+    world.until(|it| it.lose_replies == 0);
+    world.pass(100);
+    let before = committed(&world);
+    let stall = world.until(|it| committed(it) > before);
+    assert!(stall < 300, "{stall} ms");
+    world.finish("fix");
+}
+
+#[test]
 fn the_last_commits_of_a_small_run_do_not_wait_for_its_first() {
     let time = |lookup_ms: u64| {
         let mut world = World::new(Config::default(), 1, 2, vec![1000, 30_000]);
@@ -248,4 +263,19 @@ fn other_users_calls_take_no_turn_from_the_commits_of_a_saturated_catalog() {
     }
     let per_second = (committed(&world) - before) * 1000 / (world.now - began);
     assert!(per_second > 2700 && world.count(Rare::CallsRodeWithJobs) >= 8, "{per_second}");
+}
+
+#[test]
+fn a_window_that_grew_under_no_limit_does_not_flood_the_catalog_of_a_later_run() {
+    let mut world = World::new(Config::default(), 20, 4, vec![10; 24_000]);
+    world.catalog_write_ms = 400;
+    world.submit(Ask::new("free"));
+    world.finish("free");
+    assert!(world.scheduler.commit_window() > 20);
+    world.pass(6000);
+    world.set_faults(Faults { requests_per_minute: Some(350), ..Faults::NONE });
+    world.submit(Ask::new("limited"));
+    world.finish("limited");
+    assert_eq!(world.scheduler.pressure(world.clock()).requests_refused, 0);
+    assert_eq!(world.status("limited").work.ever_unresolved, 0);
 }

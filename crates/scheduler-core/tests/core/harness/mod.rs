@@ -20,7 +20,7 @@ use rebundle_model::layout::Digest;
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::time::Now;
 use rebundle_model::worker_link::{Report, Task, ToScheduler, ToWorker};
-use rebundle_model::{Epoch, Problem, Tick, UnixMillis, WorkerId, size};
+use rebundle_model::{Epoch, JobId, Problem, Tick, UnixMillis, WorkerId, size};
 use rebundle_scheduler_core::{
     Action, Answer, CallId, Config, Event, LinkId, Lookup, Panicked, Rare, Scheduler, stored,
 };
@@ -39,6 +39,7 @@ const PATIENCE_MS: u64 = 3_600_000;
 const MAY_BE_REFUSED: Peer = Peer(u64::MAX);
 
 type Wrapper = dyn FnMut(&mut dyn FnMut());
+type Listener<T> = dyn FnMut(u64, &T);
 type Store = BTreeMap<String, Vec<u8>>;
 
 enum Due {
@@ -77,6 +78,10 @@ pub struct World {
     pub long_read_ms: u64,
     /// How long it takes to have the files read that commits will keep.
     pub prepare_ms: u64,
+    /// Hears of that, with the time.
+    pub on_prepare: Box<Listener<[JobId]>>,
+    /// Likewise of each request.
+    pub on_request: Box<Listener<Request>>,
     /// The records that the scheduler has written, each as often as it has.
     pub records_written: usize,
     pub is_missing: Box<dyn Fn(&str) -> bool>,
@@ -126,6 +131,8 @@ impl World {
             lookup_ms: Box::new(|_, files| 2 + files / 8),
             long_read_ms: 100,
             prepare_ms: 100,
+            on_prepare: Box::new(|_, _| {}),
+            on_request: Box::new(|_, _| {}),
             records_written: 0,
             is_missing: Box::new(|_| false),
             lookups_fail: false,
@@ -376,6 +383,7 @@ impl World {
                 if let RequestBody::Jobs { commits, .. } = &request.body {
                     commits.iter().for_each(|commit| self.check(commit));
                 }
+                (self.on_request)(self.now, &request);
                 if !(self.lose_request)(&request) {
                     self.after(
                         HOP_MS,
@@ -387,7 +395,8 @@ impl World {
             Action::Ended(_) => {}
             Action::Inspected(InspectReply::HasWorkers(_)) => {}
             Action::Inspected(InspectReply::Prepare(commits)) => {
-                let jobs = commits.into_iter().map(|it| it.job).collect();
+                let jobs = Vec::from_iter(commits.into_iter().map(|it| it.job));
+                (self.on_prepare)(self.now, &jobs);
                 let prepared = Event::Inspect(InspectRequest::Prepared(jobs));
                 self.after(self.prepare_ms, Due::Scheduler(self.epoch, prepared));
             }
