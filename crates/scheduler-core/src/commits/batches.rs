@@ -130,8 +130,7 @@ impl Scheduler {
             let has_lane = !is_limited
                 && queue.has_small_run()
                 && queue.awaited().values().all(|it| !it.has_small_run);
-            let is_urgent = at_once && (has_lane || self.is_last_batch());
-            is_urgent.then_some(now).or_else(|| self.batch_passes())
+            (at_once && (has_lane || self.is_last_batch())).then_some(now)
         } else if self.is_stuck_on_resends() {
             Some(self.batch_gathered())
         } else if at_once
@@ -141,16 +140,6 @@ impl Scheduler {
         } else {
             Some(self.batch_gathered())
         }
-    }
-
-    /// When a part-filled batch stops waiting for a lone request, whose reply is probably lost. Not while
-    /// that one might yet reveal a limit.
-    fn batch_passes(&self) -> Option<Tick> {
-        let (link, now) = (&self.catalog, self.now.tick);
-        let before = link.queue.awaited().values().exactly_one().ok()?;
-        let overdue = before.sent + link.pace.timeout(0, true);
-        (link.quota.commits > FIRST_QUOTA && !link.quota.is_limited(now))
-            .then(|| overdue.max(self.batch_gathered()))
     }
 
     fn has_long_stretches(&self) -> bool {

@@ -1,4 +1,4 @@
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use rebundle_model::api::nodes::Faults;
@@ -102,18 +102,19 @@ fn a_reply_lost_at_the_very_end_costs_a_few_hundred_milliseconds() {
 }
 
 #[test]
-fn a_reply_lost_in_the_middle_holds_up_no_later_commit() {
-    let mut world = World::new(Config::default(), 2, 4, vec![1000; 3000]);
+fn requests_are_full_once_the_catalog_has_taken_two() {
+    let mut world = World::new(Config::default(), 20, 4, vec![10; 2000]);
+    world.catalog_write_ms = 400;
+    let sizes = Rc::new(RefCell::new(Vec::new()));
+    let noted = Rc::clone(&sizes);
+    world.on_request = Box::new(move |_, request| {
+        if let RequestBody::Jobs { commits, .. } = &request.body {
+            noted.borrow_mut().push(commits.len());
+        }
+    });
     world.submit(Ask::new("fix"));
-    let committed = |world: &World| world.status("fix").counts.committed;
-    world.until(|it| committed(it) > 300);
-    world.lose_replies = 1;
-    world.until(|it| it.lose_replies == 0);
-    world.pass(100);
-    let before = committed(&world);
-    let stall = world.until(|it| committed(it) > before);
-    assert!(stall < 300, "{stall} ms");
     world.finish("fix");
+    assert_eq!(sizes.borrow()[..3], [64, 384, 500]);
 }
 
 #[test]
