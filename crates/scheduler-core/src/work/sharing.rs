@@ -26,6 +26,8 @@ const MAX_WEIGHT_RATIO: u64 = 16;
 const LEAST_SIZE: u64 = 4;
 /// The bundles that one run files in its scan in one step.
 const FILED_AT_ONCE: usize = 4096;
+/// Likewise for all runs together, which takes about 40 ms.
+const FILED_BY_ALL: usize = 12 * FILED_AT_ONCE;
 const REGROUP_WITHIN: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -234,7 +236,7 @@ impl Scheduler {
 
         run.record.start(self.now.tick);
         let filing = Filing { rest: run.due_jobs(), weights: Vec::new() };
-        self.file(id, filing);
+        self.file(id, filing, FILED_AT_ONCE);
         if self.scans.0[&group].members().count() > 1 {
             self.cut_for_late_run(id);
         }
@@ -243,18 +245,18 @@ impl Scheduler {
     /// A large run files its bundles over many steps, so that no other user waits for all of them.
     pub(crate) fn file_more(&mut self) {
         let filings = self.scans.0.values_mut().flat_map(|it| std::mem::take(&mut it.filings));
-        for (id, filing) in filings.collect_vec() {
-            self.file(&id, filing);
+        let filings = filings.collect_vec();
+        let share = (FILED_BY_ALL / filings.len().max(1)).clamp(1, FILED_AT_ONCE);
+        for (id, filing) in filings {
+            self.file(&id, filing, share);
         }
     }
 
-    fn file(&mut self, id: &RunId, mut filing: Filing) {
+    fn file(&mut self, id: &RunId, mut filing: Filing, most: usize) {
         let run = self.runs.get_mut(id).expect("a run leaves its scan before it ends");
         let (seat, inputs) = run.seat.zip(run.inputs.clone()).expect("it has joined a scan");
         let is_first = filing.weights.is_empty();
-        for bundle in
-            filing.rest.take_first(self.config.bundles_per_step.unwrap_or(FILED_AT_ONCE)).iter()
-        {
+        for bundle in filing.rest.take_first(self.config.bundles_per_step.unwrap_or(most)).iter() {
             if run.has_work_in(bundle) {
                 self.scans.update(run, bundle, &self.heat);
                 let weight = inputs.weight(bundle);

@@ -46,8 +46,8 @@ pub(crate) struct Sources(BTreeMap<Listed, Option<Arc<Source>>>);
 
 struct Source {
     listing: Arc<Listing>,
-    /// Indexes into the listing's files.
-    wide: Vec<usize>,
+    /// Indexes into the listing's files, by the power of two that their width is below.
+    wide: BTreeMap<u64, Vec<usize>>,
     /// The most blocks that any other file spans.
     reach: u64,
     /// For each bundle that it covers, from its first file on.
@@ -142,7 +142,11 @@ fn width(file: &SourceFile) -> u64 {
 
 impl Source {
     fn new(listing: Arc<Listing>) -> Arc<Self> {
-        let wide = listing.files.iter().positions(|it| width(it) > WIDE_BLOCKS).collect();
+        let mut wide = BTreeMap::<_, Vec<_>>::new();
+        for at in listing.files.iter().positions(|it| width(it) > WIDE_BLOCKS) {
+            let reach = width(&listing.files[at]).checked_next_power_of_two().unwrap_or(u64::MAX);
+            wide.entry(reach).or_default().push(at);
+        }
         let reach = listing.files.iter().map(width).filter(|it| *it <= WIDE_BLOCKS).max();
         let bytes = listing.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
         let start = listing.files.first().map_or(0, |it| it.blocks.start);
@@ -163,13 +167,21 @@ impl Source {
     }
 
     fn files_in(&self, blocks: BlockRange) -> impl Iterator<Item = &SourceFile> {
+        self.candidates(blocks).filter(move |file| file.blocks.overlaps(blocks))
+    }
+
+    /// The files that begin near enough to reach these blocks, in the listing's order.
+    fn candidates(&self, blocks: BlockRange) -> impl Iterator<Item = &SourceFile> {
         let files = &self.listing.files;
         let earliest = blocks.start.saturating_sub(self.reach);
         let first = files.partition_point(|file| file.blocks.start < earliest);
-        let earlier_and_wide = self.wide.iter().take_while(move |index| **index < first);
+        let earlier_and_wide = self.wide.iter().map(move |(reach, alike)| {
+            let earliest = blocks.start.saturating_sub(*reach);
+            let from = alike.partition_point(|index| files[*index].blocks.start < earliest);
+            alike[from..].iter().take_while(move |index| **index < first)
+        });
         let near = files[first..].iter().take_while(move |file| file.blocks.start < blocks.end);
-        let candidates = earlier_and_wide.map(|index| &files[*index]).chain(near);
-        candidates.filter(move |file| file.blocks.overlaps(blocks))
+        earlier_and_wide.kmerge().map(|index| &files[*index]).chain(near)
     }
 }
 
@@ -278,5 +290,35 @@ impl Inputs {
     /// The source whose bundles are taken to be hot when these are. A run with stages has none.
     pub fn main_table(&self) -> Option<TableId> {
         self.versions.first().filter(|_| self.scans.is_empty()).map(|(table, _)| *table)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bundles_files_are_found_in_order_and_among_few_however_wide_they_are() {
+        let file = |start: u64, width| SourceFile {
+            bucket: "chain".into(),
+            key: format!("{start}+{width}"),
+            bytes: 1,
+            rows: 1,
+            footer_crc: None,
+            origin: Default::default(),
+            etag: String::new(),
+            blocks: BlockRange { start, end: start + width },
+        };
+        let widths = [700, 16_000, 20_000, 32_768, 100_001, 2_000_000];
+        let tiling =
+            |width: u64| (0..2_000_000).step_by(width as usize).map(move |it| file(it, width));
+        let files = widths.into_iter().flat_map(tiling).sorted_by_key(|it| it.blocks.start);
+        let source =
+            Source::new(Arc::new(Listing { files: files.collect(), ..Listing::default() }));
+        for bundle in (0..2100).map(BundleId) {
+            let all = source.listing.files.iter().filter(|it| it.blocks.overlaps(bundle.blocks()));
+            assert!(source.files(bundle).eq(all), "{bundle}");
+            assert!(source.candidates(bundle.blocks()).count() < 40, "{bundle}");
+        }
     }
 }
