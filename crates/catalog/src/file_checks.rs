@@ -83,7 +83,7 @@ impl FileChecks {
                 && early.seen.elapsed() < FRESH_FOR
             {
                 let look = ready(early.sighting).boxed().shared();
-                let _ = self.begun.get_with(subject, ready(look)).await;
+                drop(self.begun.get_with(subject, ready(look)).await);
             }
         }
         let found = until_lull(&lookups, self.looks(&lookups).await, deadline).await;
@@ -139,7 +139,7 @@ impl FileChecks {
                 _ => this.examine(&owned, Some(this.reading(&job.run, vec![file.clone()]))).await,
             }
         };
-        let _ = self.begin(lookup, look).await;
+        drop(self.begin(lookup, look).await);
         Some(read)
     }
 
