@@ -124,8 +124,9 @@ fn each_fails_alone_and_sees_no_file_of_another() {
 fn one_whose_state_is_evicted_between_its_turns_leaves_without_rows() {
     let world = World::new();
     let (mut slot, table) = (world.slot_apart(MEMORY, NO_CHECKPOINTS), large(&world));
-    let hoard = "block == 1000 and globals().update(kept=b'x' * (110 << 20))";
-    let runs = [(); 2].map(|()| submit(&mut slot, &table, "BATCH_ROWS = 500", hoard));
+    // The slot makes room as soon as the second has loaded. Its watcher could miss a peak within one turn.
+    let hoard = "BATCH_ROWS = 500\nkept = b'x' * (120 << 20)";
+    let runs = [(); 2].map(|()| submit(&mut slot, &table, hoard, ""));
     let shared = together(&mut slot, &runs, ALL);
     assert_eq!((&shared[0].ending, &shared[0].results[..]), (&Ending::Unshared, &[][..]));
 }
