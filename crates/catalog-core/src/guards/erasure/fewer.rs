@@ -1,5 +1,5 @@
-//! A derived source may not give fewer of an import's rows than a bundle had, unless the import itself gave
-//! them up.
+//! A derived source may not [lack](Counted::lacks) rows of an import that a bundle had, unless the import itself
+//! gave them up.
 
 use std::collections::BTreeSet;
 
@@ -8,12 +8,11 @@ use rebundle_model::{BlockSet, BundleId, TableId};
 
 use super::reasons::Remedy;
 use super::rule::Replacement;
+use crate::lineage::counted::Counted;
 use crate::lineage::making::Source;
 use crate::lineage::retracted;
 use crate::lineage::sets::united;
-use crate::state::keys;
 use crate::state::provenance::State;
-use crate::state::store::Typed;
 use crate::state::survey::Lag;
 use crate::{Records, Result};
 
@@ -65,12 +64,16 @@ impl Replacement {
         if has_its_place && !lag.outdated.contains(bundle) {
             return Ok(None);
         }
-        let census = |import, id| records.find(&keys::census(import, id, bundle));
-        let has = own.map_or(Ok(Some(Default::default())), |it| census(lag.import, it))?;
-        let fewer_than = |(import, stamps): State| match stamps.at(bundle) {
+        let only = &[bundle].into_iter().collect();
+        let count = |it: State| Counted::load(records, it, only).map(|mut it| it.remove(0));
+        let has = own.map_or(Ok(Some(Counted::default())), |_| count((lag.import, &lag.stamps)))?;
+        let compared = |state: State, by: fn(&Counted, BundleId, &Counted) -> BlockSet| match state
+            .1
+            .at(bundle)
+        {
             Some(it) if Some(it.census) != own => {
-                Ok(match has.as_ref().zip(census(import, it.census)?) {
-                    Some((has, other)) => has.fewer_than(bundle, &other),
+                Ok(match has.as_ref().zip(count(state)?) {
+                    Some((has, other)) => by(has, bundle, &other),
                     // Files that were never counted may have had any rows.
                     None => bundle.blocks().into(),
                 })
@@ -80,25 +83,30 @@ impl Replacement {
         let states =
             held.iter().filter(|it| self.are_one(lag.import, it.0) && it.1.at(bundle).is_some());
         // No record says which state came through this source. If it has not changed, that was the least.
+        // But an edit may give it the part of another source.
         let mut pins = self.new.making.sources.iter().filter(|it| it.0.id == lag.source);
-        let is_as_before =
-            pins.all(|(source, version)| self.read_before.get(source) == Some(version));
+        let is_as_before = self.is_unchanged
+            && pins.all(|(source, version)| self.read_before.get(source) == Some(version));
         let combine =
             if has_its_place && is_as_before { BlockSet::intersection } else { BlockSet::union };
-        let each = states.copied().map(fewer_than);
+        // The guard of forks answers for other values after a reorg, and so does the option that lifts it.
+        let lacks = match self.new.behind.chains.is_allowed {
+            true => |own: &Counted, at, its: &Counted| own.census.fewer_than(at, &its.census),
+            false => Counted::lacks,
+        };
+        let each = states.clone().map(|it| compared(*it, lacks));
         let mut blocks =
             each.process_results(|it| it.reduce(|a, b| combine(&a, &b)))?.unwrap_or_default();
         if let Some((import, stamps)) = lag.present.as_ref().filter(|_| !blocks.is_empty()) {
-            blocks = blocks.intersection(&fewer_than((*import, stamps))?);
+            blocks = blocks.intersection(&compared((*import, stamps), Counted::gained_by)?);
         }
         // Its own source may have followed one reorg, and not yet what came next, also if it has had a run undone.
         // Nothing shows that of another.
         if !blocks.is_empty() && has_place_among(&self.former_sources(records)?) {
-            blocks = blocks.difference(&retracted::since(
-                records,
-                held.iter().copied(),
-                &blocks.bundles(),
-            )?);
+            let others = states.filter(|it| it.1.at(bundle).map(|it| it.census) != own);
+            let each = others.map(|it| retracted::since(records, [*it], &blocks.bundles()));
+            let from_all = each.process_results(|it| it.reduce(|a, b| a.intersection(&b)))?;
+            blocks = blocks.difference(&from_all.unwrap_or_default());
         }
         Ok(blocks.hull().map(|it| Fewer { remedy: self.remedy(lag), blocks: it.into() }))
     }
