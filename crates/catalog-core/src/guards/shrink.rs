@@ -1,7 +1,8 @@
 //! Keeps a run from losing nine tenths of the rows that it replaces.
 //!
 //! The run is judged as a whole, on the table's real counts, before it commits anything. An older
-//! run can still add rows after that. The scheduler then asks again, and every swap is judged too.
+//! run can still add rows after that. The scheduler then asks again, and every swap is judged too:
+//! with those before it, or with all that are still to come if it would shrink such rows.
 //!
 //! A large run can also pass by a [`SpotCheck`], long before it has made a tenth.
 
@@ -46,7 +47,8 @@ pub fn draw(
 }
 
 /// Bundles that newer runs hold count on neither side, since this run's rows never land there. Nor do
-/// those that have changed since an update read them.
+/// those that have changed since an update read them. Nor does what a refresh has added beside the run, from
+/// input that the run lacks. But a ceded bundle's earlier rows count, since it is to get the run's function.
 pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<RowCount> {
     let (run, mut progress) = load::run_and_progress(txn, id)?;
     let Some(table) = txn.find(&keys::table(run.opened.table))? else {
@@ -58,7 +60,7 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
     let (replaced, spared): (Vec<_>, Vec<_>) =
         held.iter().partition(|it| it.by.seq < run.opened.seq && it.version <= read);
     let spared = BundleSet::covering(spared.iter().map(|it| it.blocks));
-    let Guard { promised, swapped, retracted: was_exempt } = progress.guard.unwrap_or_default();
+    let Guard { promised, swapped, retracted: was_exempt, .. } = progress.guard.unwrap_or_default();
     let landing: u64 = made.iter().filter(|it| !spared.contains(it.0)).map(|it| it.1).sum();
     let mut count = RowCount {
         before: swapped.before + replaced.iter().map(|it| it.rows).sum::<u64>(),
@@ -68,7 +70,10 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
     if count.shrinks() {
         let bundles = BundleSet::covering(replaced.iter().map(|it| it.blocks));
         exempt = retracted::rows(txn, (table.id, &bundles), (id, made))?.max(was_exempt);
-        count.before = count.before.saturating_sub(exempt);
+        let ceded = replaced.iter().filter(|it| it.remade().is_some_and(|it| it.is_beside(&run)));
+        let grown = count.before.saturating_sub(run.opened.rows_before.unwrap_or(u64::MAX));
+        let added_beside = grown.min(ceded.map(|it| it.rows).sum());
+        count.before = count.before.saturating_sub(exempt.max(added_beside));
     }
     // Its table's other stale bundles may be about to shrink too, so their rows count as lost.
     if let Some(whole) = run.remakes.map(|it| it.premise.rows) {
@@ -92,6 +97,7 @@ pub fn release(txn: &mut Txn, id: &RunId, made: &[(BundleId, u64)]) -> Result<Ro
         let guard = progress.guard.get_or_insert_default();
         guard.promised = guard.promised.max(count.after);
         guard.retracted = guard.retracted.max(exempt);
+        guard.counted = Some(table.version);
         txn.put(keys::progress(id), &progress);
     }
     Ok(count)
@@ -105,9 +111,16 @@ impl Guard {
         self
     }
 
-    /// Why the swaps that led to this may not be made.
-    pub(crate) fn objection(self) -> Option<String> {
-        let before = self.swapped.before.saturating_sub(self.retracted);
+    /// Whether `content` would take nine tenths of the rows that an older run has put there since they were counted.
+    pub(crate) fn is_outgrown(self, held: &Held, content: Option<&Content>) -> bool {
+        let of_a_run = held.content.as_ref().filter(|it| it.remade.is_none());
+        let [before, after] = [of_a_run, content].map(|it| it.map_or(0, Content::rows));
+        self.counted.is_some_and(|it| it < held.version) && RowCount { before, after }.shrinks()
+    }
+
+    /// Why the swaps that led to this may not be made, if the run has `more` rows to replace.
+    pub(crate) fn objection(self, more: u64) -> Option<String> {
+        let before = (self.swapped.before + more).saturating_sub(self.retracted);
         let count = RowCount { before, after: self.promised.max(self.swapped.after) };
         count.shrinks().then(|| {
             "an older run has filled these blocks meanwhile, and this run would lose nine tenths \

@@ -16,7 +16,7 @@ use std::rc::Rc;
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleId, BundleSet, RunId, TableId};
+use rebundle_model::{BlockSet, BundleId, BundleSet, RunId, RunSeq, TableId, TableName};
 
 use super::complete::Censuses;
 use super::fewer::Fewer;
@@ -25,7 +25,7 @@ use super::reasons::Reasons;
 use crate::lineage::making::{self, Made, Making, Source};
 use crate::lineage::pinned::Pinned;
 use crate::lineage::run_input::RunInput;
-use crate::lineage::survey;
+use crate::lineage::{retracted, survey};
 use crate::state::provenance::{Holes, Provenance};
 use crate::{Records, Result};
 
@@ -36,6 +36,8 @@ pub struct NewRows {
     pub behind: Rc<Provenance>,
     pub holes: Holes,
     pub bundles: BundleSet,
+    /// The place of their run, once that is committing.
+    pub seq: Option<RunSeq>,
 }
 
 /// New rows in the place of those that were made in one way.
@@ -49,11 +51,15 @@ pub struct Replacement {
     pub read_before: BTreeMap<Source, TableVersion>,
     /// What is behind those now. None if they are the new rows' sources too.
     now: Option<Provenance>,
-    is_unchanged: bool,
+    pub is_unchanged: bool,
+    /// The old imports of which fewer bundles are read whole, and not by a reorg.
+    cut: BTreeSet<TableId>,
     /// All that are behind either.
     pub imports: BTreeMap<TableId, Rc<Import>>,
     /// It is the same for every bundle.
     pub fewer_of_whole: Option<Fewer>,
+    /// Each import that was declared after the open, with the bundles of the run that have read other files of it.
+    outgrown: Vec<(TableName, BundleSet)>,
 }
 
 pub enum Verdict {
@@ -78,7 +84,7 @@ impl NewRows {
     ) -> Result<Self> {
         let (target, bundles) = (target.id(), input.bundles.clone());
         let (making, behind) = (Making::planned(functions, input, target), behind.into());
-        Ok(Self { target, making, behind, holes: input.holes()?, bundles })
+        Ok(Self { target, making, behind, holes: input.holes()?, bundles, seq: None })
     }
 
     /// With their survey. That may read a census of each bundle, and so is spared where no rows of the `target` could
@@ -154,6 +160,7 @@ impl Replacement {
             }
             let mut it = Self {
                 is_unchanged: new.making.has_functions_of(&old.making),
+                cut: cut(records, [now.as_ref().unwrap_or(&new.behind), &new.behind])?,
                 new: new.clone(),
                 recorded: recorded.clone(),
                 read_before: old.making.sources,
@@ -161,7 +168,9 @@ impl Replacement {
                 now,
                 imports,
                 fewer_of_whole: None,
+                outgrown: Vec::new(),
             };
+            it.outgrown = it.outgrown(records)?;
             it.fewer_of_whole = it.fewer_of_whole(records)?;
             found.push((old.bundles, it.into()));
         }
@@ -182,6 +191,9 @@ impl Replacement {
         }
         if let Some(fewer) = self.fewer(records, bundle)? {
             return Ok(Verdict::Fewer(fewer));
+        }
+        if let Some((import, _)) = self.outgrown.iter().find(|it| it.1.contains(bundle)) {
+            return Ok(Verdict::Unproven { reasons: Reasons::outgrown(import), is_edit: false });
         }
         let sides @ Sides { new, recorded, now } = &self.sides(bundle);
         if self.is_free_on_old_imports(sides) {
@@ -249,13 +261,7 @@ impl Replacement {
 
     /// The old imports that are not behind the new rows, or of which fewer bundles are read whole.
     fn goers(&self, old: &BTreeSet<TableId>, new: &BTreeSet<TableId>) -> Vec<TableId> {
-        let [was, is] = [self.now.as_ref().unwrap_or(&self.new.behind), &*self.new.behind]
-            .map(|it| &it.spanned);
-        let is_cut = |it: TableId| {
-            let left = is.bundles_of(it);
-            !left.is_empty() && !was.bundles_of(it).difference(&left).is_empty()
-        };
-        old.iter().copied().filter(|it| !new.contains(it) || is_cut(*it)).collect()
+        old.iter().copied().filter(|it| !new.contains(it) || self.cut.contains(it)).collect()
     }
 
     /// An import behind a derived source counts as the one that is declared to replace it.
@@ -266,6 +272,17 @@ impl Replacement {
         let is_source = self.new.making.sources.keys().any(|it| it.id == import);
         replacer.filter(|it| !is_source && stands(it)).unwrap_or(import)
     }
+}
+
+fn cut(records: &dyn Records, sides: [&Provenance; 2]) -> Result<BTreeSet<TableId>> {
+    let ([was, is], mut found) = (sides.map(|it| &it.spanned), BTreeSet::new());
+    for import in is.ids() {
+        let unread = was.bundles_of(import).difference(&is.bundles_of(import));
+        let retracted = retracted::since(records, was.states_of(import), &unread)?;
+        found
+            .extend((!BlockSet::from(&unread).difference(&retracted).is_empty()).then_some(import));
+    }
+    Ok(found)
 }
 
 /// The imports behind one bundle.
