@@ -25,6 +25,8 @@ pub(crate) struct Shortening {
     /// The end of those that another arm keeps, beyond the end of the shortest source.
     pub kept_until: Option<u64>,
     pub voids: Voids,
+    /// Some source lacks them, and not because it has retracted them.
+    pub unexcused: BlockSet,
 }
 
 /// Beyond the end of one of these `sources`.
@@ -61,18 +63,23 @@ pub(crate) fn among(
     }
     let (mut voids, mut in_all, mut unexcused) =
         (Voids::default(), blocks.clone(), BlockSet::default());
+    // Only a source that has a block can keep another arm's rows there.
+    let mut unkept = blocks.clone();
     for (&(_, end), imports) in sources.iter().zip(read) {
         let lacking = blocks.intersection(&blocks_from(end));
+        unkept = imports
+            .iter()
+            .fold(unkept, |left, it| left.intersection(&lacking.union(&by_import.of([it]))));
         let excused = by_import.of(&imports).intersection(&lacking);
         imports.iter().for_each(|it| voids.add(*it, &by_import.of([it]).intersection(&lacking)));
         in_all = in_all.intersection(&excused);
         unexcused = unexcused.union(&lacking.difference(&excused));
     }
     let gone = gone.union(&in_all);
-    let limit = gone.union(&unexcused).hull().map_or(u64::MAX, |it| it.start);
+    let limit = gone.union(&unexcused).union(&unkept).hull().map_or(u64::MAX, |it| it.start);
     let kept_until = voids.all().difference(&blocks_from(limit)).hull().map(|it| it.end);
     let voids = voids.within(&blocks_before(kept_until.unwrap_or(0)));
-    Ok(Shortening { gone, kept_until, voids })
+    Ok(Shortening { gone, kept_until, voids, unexcused })
 }
 
 /// Those of `blocks` in which all of a table's rows were made from retracted blocks.

@@ -16,6 +16,8 @@ use crate::run::Run;
 
 /// The commits in a request, until the catalog has shown that it takes more.
 const FIRST_QUOTA: usize = 64;
+/// The next may have this many times what one was granted. A limit on swaps grants two seconds' worth at once.
+const QUOTA_GROWTH: usize = 6;
 const SUBMITS_LULL: Duration = Duration::from_millis(400);
 const LONGEST_WAIT_FOR_SUBMITS: Duration = Duration::from_secs(1);
 const LIMIT_REMEMBERED: Duration = Duration::from_secs(8);
@@ -76,8 +78,10 @@ impl Quota {
             self.limited = Some((now, if deferred > 0 { Limit::Swaps } else { Limit::Store }));
             let taken = sent - deferred - unchecked;
             self.commits = taken + taken / 4 + 2;
+        } else if !self.is_limited(now) {
+            self.commits = self.commits.max(sent * QUOTA_GROWTH);
         } else if sent >= self.commits {
-            self.commits += if self.is_limited(now) { self.commits / 2 } else { self.commits };
+            self.commits += self.commits / 2;
         }
         self.commits = self.commits.min(MAX_CALLS_PER_REQUEST);
     }
@@ -197,7 +201,8 @@ impl Scheduler {
         {
             // Failing its run would not end a panic here, since a sealed job must still be sent.
             self.for_run(job.run.clone(), |it| {
-                let is_seen = it.catalog.queue.take_sighting(&job);
+                it.catalog.kept_files.leave_line(&job);
+                let is_seen = it.catalog.queue.take_sighting(&job, it.now.tick);
                 if let Some((sent, sealed)) = it.sealed_mut(&job) {
                     seen.extend(is_seen.then_some(commits.len()));
                     *sent.commits += 1;
@@ -289,6 +294,8 @@ impl Scheduler {
             // If every answer is late, asking again would go on for ever.
             if self.catalog.queue.take_heard_open(&job) {
                 self.resend(job);
+            } else if self.runs[&job.run].is_small() {
+                self.catalog.queue.ask_first(job);
             } else {
                 self.catalog.queue.ask(job);
             }
