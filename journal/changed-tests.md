@@ -36,6 +36,7 @@ Playing those scenes in format 1 found a loss. If a run is unfinished at the upg
 
 ## As strict, or rightly gone
 
+- `one_whose_state_is_evicted_between_its_turns_leaves_without_rows` failed when the slot's watcher slept through a peak of one turn, which did no harm. Its functions now hoard as they load, where the slot looks at once.
 - Time bounds became counts of polls and hedges, gates, or exact times on a virtual clock.
 - Expected failures became ordinary tests, or assumptions in `docs/concepts/promises.md`.
 - The lists of changed SQL, the order of repairs and going back to an old release went with their code.

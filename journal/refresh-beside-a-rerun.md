@@ -113,4 +113,5 @@ judges only the whole table. A typo over `--blocks` of one bundle would then hav
 ## Open
 
 The simulator's seeds 100 to 2099 with refreshes hold, under a judge that wants a rerun's function in each ceded bundle, and counts a served table's rounds itself.
-Its seed 7101212 with appends fails. A rerun cedes a bundle, an older run writes it, and a refresh then rightly gives it the rerun's function. The judge allows that only straight after the ceding.
+Its seed 7101212 with appends failed. A rerun cedes a bundle, an older run writes it, and a refresh then rightly gives it the rerun's function. The judge allowed that only straight after the ceding.
+It now looks back past older runs, and also requires that the rerun has settled the bundle without a commit.

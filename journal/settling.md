@@ -33,7 +33,17 @@ round trips to the store.
 They were built and timed together, so the right column is from profiles and counts.
 
 **An early read grows old.** At first its verdict stood for an hour. An independent test deleted a file while the commits were held up, and a rollback then put it in place of sound rows.
-A verdict now counts for 15 s after the last of its message. Before early reads, that gap was one request long.
+A verdict then counted for 15 s, which a full backlog needs. Before early reads, that gap was one request long, or up to 5 s. Now a verdict counts for 2 s. With each answer of the catalog,
+the scheduler has the verdicts of its next three requests renewed by a lookup, which sees every deletion and overwrite. While commits are held up no answer comes, so the files are read again.
+
+| Other option | Why not |
+|---|---|
+| A lookup at the commit | Each request in a backlog would wait for the store |
+| Read again to renew | A choked rerun that changes nothing would read its tables twice |
+| Read only once a job's turn is near | Reads of large files take longer than three requests, so the line would need a second kind of turn, with its own fairness |
+
+What is left: damage in the last 2 s, and in a moving backlog damage of the store's own disk, with the same ETag, in the last 15 s. A worker's lookup of a new file is not renewed, since that would double
+the main job's lookups. It had no bound, and now counts for 25 s.
 
 **Why a mark may go early.** A mark of a write that a successor lacks would halt that successor. So it goes beside the look only for 1.5 s after a renewal of the lease was *sent*, when no
 standby can have claimed it. The answer waits for both, as ever. With a clock that runs wrong, *and* a store that lets a write past a fence, the successor halts, and nothing is lost.
@@ -75,7 +85,36 @@ were at 24% of the calm rate before the wait for first files, on 1,500 bundles, 
 requests each take as long as a full one, since they share its durable write. A takeover is 1 s of lease, 2.5 s of opening, and up to 3.5 s of cold reads. The reruns' bytes
 include the log, which is collected after minutes, and results that were held back.
 
-**Open.** Of 4,500 new seeds of the simulator, one fails: in `replay --appends 7101212`, a refresh changes a bundle's function. The cause is not known, nor whether these changes have a part in it.
+## A stale window
+
+A log of the backlog, second by second, showed what the totals had hidden. A choked dozen often settled 1,500 a second for half a minute, with no request in flight at times.
+
+1. The window had grown to between 28 and 46 under an earlier run with no limit. Another user's small runs kept the link from ever being idle for the 10 s that reset it.
+2. The next backlog sent all of that at once. The catalog queues 17, and refused the rest.
+3. The gap between requests was then taken from two noisy spacings of answers, at about twice the true one, and eased by 1% an answer.
+4. Under a gap the queue is short, so the unused window went on growing. When the gap ended, it could flood the catalog again.
+
+Now a window halves for each 2 s in which under half of it is used, and at a queue of 0.5 s. A refusal ends it, and it does not grow under a gap. The two dips of [the main job](where-the-time-goes.md#at-full-size)
+look like this, but were not traced.
+
+## Short runs count requests
+
+Twelve reruns of 48 bundles took 0.7 s with 10 requests, 1.0 s with 12 and 1.6 s with 15. That is the limit's 171 ms for each after the first six. Five or six were commits, since their size began at 64 and
+doubled. It now grows to six times what the catalog has just taken. A limit on swaps grants 2 s of its rate at once, so what the next request leaves unresolved takes 12 s at most, as for the first.
+
+The dozen of 200 bundles in virtual time, under the standard faults with 24 seeds, in ms:
+
+| | Submitted at once: mean, worst | Over 1.2 s: mean, worst |
+|---|--:|--:|
+| Before | 4,676, 5,237 | 5,947, 6,197 |
+| **Sixfold growth** | 4,622, 5,012 | 5,938, 6,152 |
+| A part-filled batch passes a lone request that is overdue | 4,628, 4,912 | 5,977, 6,682 |
+| Both | 4,620, 5,007 | 5,949, 6,297 |
+
+Passing added nothing, and was removed. Small runs' asks now go before others', which was not timed. The 19% by which twelve small reruns had seemed slower than 0.7.0 did not come back
+in three alternating rounds: 1.73 s (1.54 to 2.41) against 1.83 (1.50 to 2.42). One or two more requests, or one lost reply, make that much.
+
+**Wrong guess:** that slots starve the stand-in and the leaders on one machine. With the slots at `nice` 5, the unlimited dozen settled 3,397 a second against 3,793, once each, and small runs were no quicker.
 
 ## Not built
 

@@ -21,6 +21,7 @@ follows the released documents. The two need opposite answers.
 - [Recorded answers](../recorded-answers.md) mend it wherever there is a key.
 - Using up the revision or reservation, or requiring a key or `seq`, gives the copy's answer to both.
 - A token in the refusal, for the next try to quote, is a key that old programs do not send either.
+- No default can change either. 0.7.0's documents say that without a key each copy is a new try, and that a withdrawal without `seq` takes every reservation.
 - Time and connections tell nothing. A proxy can hold a copy for longer than a program waits, and pools its connections.
 
 **What was fixed:** `examples/drive_run.py` sent no key, so it could exit 2 and have its run accepted later. It now sends one,
