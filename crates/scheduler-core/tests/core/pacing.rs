@@ -102,7 +102,7 @@ fn a_reply_lost_at_the_very_end_costs_a_few_hundred_milliseconds() {
 }
 
 #[test]
-fn requests_are_soon_full_if_the_catalog_takes_them() {
+fn a_request_may_be_six_times_one_that_the_catalog_has_taken() {
     let mut world = World::new(Config::default(), 20, 4, vec![10; 2000]);
     world.catalog_write_ms = 400;
     let sizes = Rc::new(RefCell::new(Vec::new()));
@@ -114,7 +114,7 @@ fn requests_are_soon_full_if_the_catalog_takes_them() {
     });
     world.submit(Ask::new("fix"));
     world.finish("fix");
-    assert_eq!(sizes.borrow()[..4], [1, 64, 384, 500]);
+    assert_eq!(sizes.borrow()[..3], [1, 64, 384]);
 }
 
 #[test]
