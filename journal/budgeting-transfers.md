@@ -119,13 +119,15 @@ The same commands on optimised builds with [raced uploads](racing-uploads.md), o
 
 | Measure | Measured |
 |---|--:|
-| Useful bytes, of the ceiling | 96%, 96% |
+| Useful bytes, of the ceiling | 96%, 99% |
 | A small run, cold: median, worst | 4.7, 13; 4.7, 11. With the state apart, 2.0, 5.5 |
 | The same, warm | 6.0, 20; 4.6, 11. With the state apart, 2.7, 16 |
 | One slow backend | 57 s, or 1.0 of its bytes. Small runs took 1.5 s at the median, and 53 at worst |
-| The store's bytes on a second dozen | 15%, 17%. With the state apart, 11% |
+| The store's bytes on a second dozen | 12%, also with the state apart. These two are of an unoptimised build |
 | Leaders and a tenth of the workers frozen | 34.5 s of a calm 20.1, and 28.1 of 25.8. Without raced uploads, 28.4 of 22.6 |
 | Half of the workers killed; half a fleet doubled | 1.93; 1.23 |
+| One worker of four runs a fiftieth of the time, on six bundles of 66 MB | 1.21 |
+| A fix beside three users' reruns, which takes 5.1 s alone | 23 s, and 11 s at weight 20 |
 
 **What stands in the way.** A log of every request at the stand-in showed the first three.
 
@@ -133,6 +135,6 @@ The same commands on optimised builds with [raced uploads](racing-uploads.md), o
   A lower target would bring more trials to a large cluster, whose cost one machine cannot show.
 - *Its worst wait.* A run starts on every slot before any delay is known, and that queue takes 10 to 40 s to drain. A slow start would end it, and cost every run on a sound store its first seconds.
   Beside one slow backend, three quarters of the bundles were leased within 5 s, and its queue reached 10 s. A mean over sixteen backends hardly shows that.
-- *The second dozen* fetched two fifths of its bytes in its first 3 s. [The light bundles that open a scan](source-cache.md#where-a-bundle-goes) had no home. The rest were backups, and the splits of the last bundles.
+- *The second dozen* fetched two fifths of its bytes in its first 3 s. [The light bundles that open a scan](source-cache.md#where-a-bundle-goes) had no home, which is mended. The rest were backups, and the splits of the last bundles.
 - *A large bundle behind slow connections* is not split, though that would gain: one slot worked alone for 14 s of 35.
 - Inspections are outside the budget.

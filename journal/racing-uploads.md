@@ -53,6 +53,9 @@ What is left without the setting is MinIO's 23 s. Over 80 bundles, with the same
 | Each in turn is so for 3 s | 26 |
 | All carry a fortieth for 10 s | 36 |
 
+With one machine frozen, and the longer read, a dozen over 24 bundles was committed after 76 s. But one `wait` returned only when the machine was thawed, at 194 s.
+The catalog's reads for Iceberg metadata were failing meanwhile, which was not traced. Every bundle was right.
+
 **The listing's first cause was not found.** Four imports of 4,000 keys at once passed at any rate down to 1 Mbit/s, and copies of pages did no harm. With a machine cut off in mid-listing,
 1 of 12 failed as on the real machines, and 0 of 16 after the change. They took up to 48 s before, and 33 after.
 

@@ -27,7 +27,7 @@ worker, so nothing showed that the worker was not the cause. Pieces now spread a
 
 A bundle that a free worker took was later sent home, where it had never been. The scheduler now remembers such readers, until it is replaced. In virtual time, a second run of 1,000 bundles
 on 10 workers of 3 slots met 46 to 59 bundles anew, against 90 to 98. **On real processes with 200 bundles that alone showed no gain.** A scan opens on its lightest bundles while others may join,
-and a worker looked for its own only among lighter ones. It now looks among those that cost up to twice as much.
+and a worker looked for its own only among lighter ones. It now looks among those that cost up to twice as much. The store's bytes on a second dozen then went from 15 and 17% to 12%, in one run. With the state apart they were 11% before and 12% after, so the gain is not sure.
 
 ## Figures
 
