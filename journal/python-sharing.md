@@ -128,6 +128,9 @@ All twelve on 16 bundles took 19.3 and 17.8 s, against 21.3 and 17.4: no gain th
 
 The scheduler does not know a slot's size, so slots of 1 GiB forgo the tenth that sharing saved them. The twelve with `SOURCE` fork for nearly every turn too, but still gain: 86 CPU s against 97.
 
+On a store of 30 MB/s, the first build of that rule still shared only 2 to 6 tasks, and read 1.3 GB for 16 bundles. A run's cost includes its waits for the store, so by estimate they all counted as too costly to share.
+That rule now lapses on a slow store too. This is tested with model workers, and was not timed on a cluster.
+
 **Wrong guess:** that the walks were most of it. Without them, sharing still took a fifth more.
 
 ## Where the time goes

@@ -45,10 +45,12 @@ impl Scheduler {
         mut riders: Vec<&'a Run>,
         bundle: BundleId,
     ) -> Vec<&'a Run> {
-        if lead.is_costly_transform() {
+        // A cost includes the waits for the store, which would keep apart just those that should share.
+        let is_costly = |run: &Run| run.is_costly_transform() && !self.reads_a_slow_store(run);
+        if is_costly(lead) {
             return vec![lead];
         }
-        riders.retain(|run| !run.is_costly_transform());
+        riders.retain(|run| !is_costly(run));
         let Some(any) = riders.iter().find(|run| run.is_transform()) else { return riders };
         if self.spares_parked_processes(any, bundle) {
             riders

@@ -116,3 +116,13 @@ fn those_that_read_a_bundle_apart_all_do_so_before_a_lighter_one() {
     let tasks = mostly_stateless(rows, 10);
     assert_eq!(tasks[..4].iter().map(|it| it.bundle.0).collect_vec(), [7; 4]);
 }
+
+#[test]
+fn on_a_slow_store_none_reads_alone_for_its_cost() {
+    let mut world = submitted(vec![10_000; 100]);
+    world.functions.cpu = Box::new(|_| 100.0);
+    world.functions.store_delay_ms = Box::new(|_| Some(1000));
+    world.add_worker(2);
+    let shared = finish(&mut world).iter().filter(|it| it.jobs.len() > 1).count();
+    assert!(shared >= 90, "{shared}");
+}
