@@ -158,6 +158,18 @@ Shares of all samples on the measured cores, for 48 bundles of 20 MB. The runner
 
 On a large bundle, Python is 87% of a row loop's CPU time. On one of 4,000 logs, its 643 calls take 3 to 14 times as long as the pool's one, in plain Python. Our checks of conversions and the runner add 33 to 100% to that.
 
+## The aims
+
+The pool's wall time over ours, for `bench/python` and `bench/python_source`, which have been profiled. Each is one or two runs on a busy machine, after a warm-up. For the small bundles, other work shared the cores, except for the loop.
+
+| Work | Aim | 16 bundles of 20 MB | 200 of 0.3 MB |
+|---|--:|--:|--:|
+| Vectorised and alone, the median of eight | 1 | 0.75 | 0.53 |
+| The worst of those | 0.5 | 0.14 | 0.30 |
+| Twelve at once | 1.5 | 0.83 | Not timed. The seven have 0.46 |
+| Twelve with `SOURCE` | 2.5 | 2.9 | 1.24 |
+| A row loop | 0.95 | 0.57, 0.94, 0.95, 0.96 | 0.13, for one |
+
 ## What stands in the way
 
 The function's fixed cost for each call, which only its author can cut, by `BATCH_ROWS`. Then about 0.3 s for each run, half of it the check. That is a third of a run of one second and nothing of a long one.
