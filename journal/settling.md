@@ -97,6 +97,8 @@ A log of the backlog, second by second, showed what the totals had hidden. A cho
 Now a window halves for each 2 s in which under half of it is used, and at a queue of 0.5 s. A refusal ends it, and it does not grow under a gap. The two dips of [the main job](where-the-time-goes.md#at-full-size)
 look like this, but were not traced.
 
+With this and the next change, the choked dozen of 7,000 bundles went from 1,841 to 2,423 a second. Each ran once, on 8 cores of a loaded machine, with 64 slots.
+
 ## Short runs count requests
 
 Twelve reruns of 48 bundles took 0.7 s with 10 requests, 1.0 s with 12 and 1.6 s with 15. That is the limit's 171 ms for each after the first six. Five or six were commits, since their size began at 64 and
@@ -115,6 +117,36 @@ Passing added nothing, and was removed. Small runs' asks now go before others', 
 in three alternating rounds: 1.73 s (1.54 to 2.41) against 1.83 (1.50 to 2.42). One or two more requests, or one lost reply, make that much.
 
 **Wrong guess:** that slots starve the stand-in and the leaders on one machine. With the slots at `nice` 5, the unlimited dozen settled 3,397 a second against 3,793, once each, and small runs were no quicker.
+
+## The busy day at full size
+
+`--bundles 144000 --bundles-per-file 20 --no-takeovers busy` at first settled 5,684 jobs in 100 s. Files of over 16 bundles were searched one by one for each bundle of each run, which was 88% of the scheduler's loop.
+They are now found by their width. Even with narrow files, the hundred runs filed 400,000 bundles in each step and settled little for 20 s, so they now share 49,000 a step.
+
+One run after both, with 32 slots, on 8 cores of a loaded machine. All hundred tables were right after the reruns.
+
+| | First runs | Reruns, with the store 25 ms away and replies lost |
+|---|--:|--:|
+| Seconds | 367 | 564 |
+| Bundles a second | 39,270 | 25,530 |
+| Each job in the scheduler's loop; the catalog's, µs | 24; 12 | 30; 26 |
+| State for each job, with garbage, bytes | 69 | 184 |
+| Peak of the scheduler; the catalog, MB | 331; 812 | 1,005; 1,525 |
+| A small run: median and worst, s | 2.6, 5.8 | 5.8, 18 |
+
+The reruns' first 95 s settled 9,000 a second, with up to 446,000 in the backlog once the shrink guard let them go. They then ran at 35,000, with the scheduler's loop full. The last 45 s came after the last commit, while large tables' metadata is written in turn.
+
+Twelve tables of 540,000 mostly empty bundles were stopped at 48% of their first runs, for lack of cores. The scheduler then had 202 MB and the catalog 357. **Their reruns are untried.**
+
+## What stands in the way now
+
+| Aim | Measured | Why |
+|---|---|---|
+| The unlimited dozen at 8,000 | 3,793 on 8 cores, before these changes | A job takes 1.5 ms of CPU: 0.9 in workers, 0.3 in the stand-in, 0.3 in the leaders. So 8,000 need 12 cores. The loops allow about 9,000, and half of the catalog's is reads of the state |
+| A small run in 3 s | 3.4 s at the median beside the choked dozen | Four requests in a row each wait about 0.45 s for their turn and write. A lost reply adds 2 s. Where cores are short, each durable write takes 0.3 to 1 s |
+| An idle one in 0.7 s | 1.0 s | Tokens and the reservation 0.12, the submit 0.3, the run 0.3, and Iceberg's metadata 0.33 |
+| Slow lookups at 70% | 69.5%: 3,330 against 4,791, on 4,200 bundles | |
+| 50 bytes a job; a takeover in 6 s | 184; not measured again | As [above](#measured) |
 
 ## Not built
 
