@@ -45,6 +45,11 @@ fn only_a_reorg_of_what_is_read_whole_waits_for_a_rerun() {
     play_all(seeds.into_par_iter().map(|it| FIRST_SEED_BESIDE_RERUNS + it));
 }
 
+#[test]
+fn an_update_claims_no_bundle_that_an_older_run_resumes_into_after_a_reorg_elsewhere() {
+    play_all([FIRST_SEED_BESIDE_RERUNS + 3555].into_par_iter());
+}
+
 /// Gives the count of each scene.
 fn play_all(seeds: impl ParallelIterator<Item = u64>) -> BTreeMap<&'static str, u64> {
     let all: Vec<_> = seeds.map(|seed| (seed, play(seed, Sabotaged(None)))).collect();

@@ -20,6 +20,8 @@ pub struct Model {
     runs: Vec<Run>,
     /// The bundles that have ever been retracted whole.
     retracted: Bundles,
+    /// The most bundles that each import has had.
+    reaches: BTreeMap<Name, usize>,
     /// Each table's bundles with rows, as the next command finds them.
     pub held: BTreeMap<Name, Bundles>,
 }
@@ -97,9 +99,12 @@ impl Model {
                 let redo_of = recipe.redo_of.or(Some(of.to_string()));
                 self.add(id, table, Work::Function(Recipe { asked, redo_of, ..recipe }), outcome);
             }
-            Step::Import(Import { mode: Mode::Retract, export, .. }) => {
-                self.retracted
-                    .extend(export.blocks.start.div_ceil(BUNDLE_BLOCKS) as usize..BUNDLES);
+            Step::Import(Import { name, mode, export, .. }) => {
+                let [start, end] = [export.blocks.start, export.blocks.end]
+                    .map(|it| it.div_ceil(BUNDLE_BLOCKS) as usize);
+                let reach = self.reaches.entry(*name).or_default();
+                self.retracted.extend((start..*reach).filter(|_| *mode == Mode::Retract));
+                *reach = end.max(*reach);
             }
             Step::Resume(id) => {
                 let place = self.place(&id.to_string());
