@@ -32,7 +32,10 @@ EXCUSES = {
     "import refused": r"$^",
     "publish refused": r"not finished writing|lacks blocks|may lack rows|changed in the meantime|were retracted",
 }
-LAGS = re.compile(r"(?:(is on an earlier fork than)|has fewer rows of) .* in blocks (\d+):")
+LAGS = re.compile(
+    r"(?:(on an earlier fork than|may have moved to)|has fewer rows of) .*?blocks (\d+):"
+)
+UNWRITTEN = re.compile(r"has a gap: run `(f\d+)-\w+` has not written")
 STOPPED = re.compile(r"run `(\w+)` has (?:put another function|not replaced)")
 
 
@@ -218,6 +221,8 @@ class PipelineCheck(Check):
                 self.fault(
                     "P5", f"{what} exited {tries[-1]['code']}, and exists: {tries[-1]['err']}"
                 )
+            elif (gap := UNWRITTEN.search(tries[-1]["err"])) and self.done_at(gap[1]) > spec["t0"]:
+                self.counts["runs refused for a refresh's gap"] += 1
             elif tries[-1]["code"] == 2:
                 self.excuse(f"{noun} refused", tries[-1]["err"], what) if spec["op"] in (
                     "submit",
