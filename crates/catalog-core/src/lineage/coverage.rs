@@ -11,7 +11,7 @@ use crate::state::censuses::{Stamps, Trust};
 use crate::state::provenance::Holes;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
-use crate::state::summaries::{self, every_bundle};
+use crate::state::summaries::{self, Extent, every_bundle};
 use crate::state::{keys, listings, versions};
 use crate::{Records, Result};
 
@@ -69,9 +69,13 @@ pub(crate) fn at(
     if matches!(table.kind, TableKind::Imported(_)) {
         return recorded(records, table.id, version);
     }
-    let held = summaries::at(records, table, version, bundles)?;
+    of_extents(records, &summaries::at(records, table, version, bundles)?)
+}
+
+/// Of what a target has `held`.
+pub(crate) fn of_extents(records: &dyn Records, held: &[Extent]) -> Result<Coverage> {
     let (mut missing, mut unsure) = (Vec::new(), Vec::new());
-    for (run, made) in summaries::by_maker(&held) {
+    for (run, made) in summaries::by_maker(held) {
         let holes = Holes::of_run(records, run)?.within(&(&made).into());
         missing.extend(holes.missing.ranges());
         unsure.extend(holes.unsure.ranges());

@@ -134,7 +134,7 @@ impl<'a> Assessor<'a> {
     fn find_stale(&self, records: &dyn Records, node: &Node) -> Result<Assessment> {
         let Node { table, history, bases, recipes, .. } = node;
         let applied = &self.held[&table.id];
-        let has = coverage::of(records, table)?.blocks;
+        let has = node.has.clone();
         let PlanQuestion { request, served, stage, at, .. } = self.question;
         let is_outside = stage.as_ref().is_some_and(|own| !own.holds(&table.name))
             || request.catch_up && !request.tables.contains(&table.name);

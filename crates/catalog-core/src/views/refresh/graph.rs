@@ -6,10 +6,11 @@ use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
 use rebundle_model::ends::Arms;
 use rebundle_model::refresh::PlanQuestion;
-use rebundle_model::{BlockRange, BundleSet, Problem, RunId, RunSeq, TableId, TableName};
+use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, RunId, RunSeq, TableId, TableName};
 
 use super::beside::{AtWork, Writers};
 use crate::guards::{redo, redo_sources};
+use crate::lineage::coverage;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::recipes::{Recipes, Unknown, onwards};
 use crate::state::marks::Input;
@@ -32,6 +33,8 @@ pub(super) struct Node {
     pub history: History,
     /// Of the rows that it has.
     pub bases: Bases,
+    /// Its blocks.
+    pub has: BlockSet,
     pub recipes: Recipes,
     pub writers: Writers,
     /// The bundles whose function is unknown only for the rows that they have.
@@ -172,7 +175,10 @@ impl Node {
         using: Option<(TableId, RunSeq)>,
     ) -> Result<Self> {
         let history = History::load(records, table.id)?;
-        let bases = history.bases(&summaries::current(records, &table)?);
+        // In the middle of a rerun, this reads a record for every 64 bundles. So it is done once.
+        let held = summaries::current(records, &table)?;
+        let (bases, has) = (history.bases(&held), coverage::of_extents(records, &held)?.blocks);
+        drop(held);
         let mut recipes = writers.recipes(records, &history, &bases)?;
         recipes.unknown.extend(unclaimed(&history, &recipes, &bases));
         let outranked = outranked(&history, &recipes, &bases);
@@ -210,7 +216,18 @@ impl Node {
                 }
             }
         }
-        Ok(Self { table, history, bases, recipes, writers, disputed, using, sources, obstacle })
+        Ok(Self {
+            table,
+            history,
+            bases,
+            has,
+            recipes,
+            writers,
+            disputed,
+            using,
+            sources,
+            obstacle,
+        })
     }
 
     /// Whether that is so of any function that some bundle is to have.
