@@ -20,5 +20,6 @@ Incremental forms of each check were considered. They would be a second copy of 
 ## Figures
 
 One file onto 1,000, with the store 25 ms away, made 248 requests where it had made 422. The time, 2.2 s, did not change: at this size it is round trips.
-The first append after a takeover still reads every page.
+Onto 540,000 files, seven appends took 2.1 to 2.4 s, and a reorg of the last file 2.2 s. A refresh then took 1.1 s.
+The first append after a takeover still reads every page, which took 7 and 12 s there.
 Test: `an_append_to_the_tip_of_a_large_source_gives_what_one_import_of_all_does`.

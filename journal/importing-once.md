@@ -27,6 +27,21 @@ A large local import uploads at once, and each batch is examined as it lands. A 
 On 800 slots, traces then took five minutes longer than logs, on one worker. One of their columns of text is null in every file, and the search for a first value, which marks hex, read
 them all: 2.2 times the bytes. A file's facts now name the columns that its statistics show to be blank. A file without statistics is still read.
 
+## Where the rest goes
+
+Of an import of 4,200 files that took 7.2 s, the examination took 1.7, which is 2,500 files a second. The draft took 1.1 s, a second look at each file 0.8, and storing the counts
+and hashes 3.0: those were 38 commands, each of which waited for the last to be durable. Eight now share a write. On eight cores of a loaded machine, with files of 170 KB:
+
+| Files | Before, files a second | After |
+|--:|--:|--:|
+| 4,200 | 585, 599, 601 | 688, 771, 724 |
+| 12,000 | | 912, 913 |
+
+So 1,000 is missed, since the phases follow one another. It reads 1.06 times the bytes, or 1.01 for files of 6 MB. Filters are written later, for files of 1 MiB or more, and read another 0.08.
+
+A local import of twenty files and 1.7 GB made 148 MB/s twice, where the command, the store and all nodes shared four cores and the machine's load was over 200. The aim is 500.
+Examining alone costs 11.5 ms of CPU a MB in place, since it decodes every column, which bounds four cores to 350 MB/s. And files of this size were read 1.8 times.
+
 ## Limits
 
 A file of more than a third of a slot's memory is read twice. The last three bundles are read again for their sums, and so are a lookup's files.

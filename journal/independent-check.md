@@ -155,4 +155,7 @@ The first fix excused any source whose census had seen the retraction. That fail
 
 The checker had also looked only at the status that was asked for last. So it missed a failed refresh whenever someone had polled it meanwhile, as in 9246. It now judges every failure.
 
+With the fix, 9246 held. 9248 had two more refusals, which the checker now allows only beside their causes. A total was refused while a refresh had yet to fill a gap above it.
+And a publish was refused for rows that had moved to a retracted bundle. By its logs, a refresh was half way through the new table, but that was not repeated by hand.
+
 By hand, one kill of the process that checks a function had blocked a refresh. Such a check now gets three tries.

@@ -95,7 +95,24 @@ Each figure is one run, on eight cores of a loaded machine. Every table's rows w
 | 6 of 144,000 | Both | 2.1 to 2.6 | 8.0 |
 
 With 128, the refresh got 28 runs at a time, and 44 tables still lacked their new blocks when the reruns ended. With 256, all had them after 12 s. But the command returned only after the reruns had ended, and their
-fix had caught up. The likely cause is that the refresh asked the busy core about each run in turn. It now asks about all at once, which has not been timed. Nor have 100 tables of 144,000.
+fix had caught up. The likely cause is that the refresh asked the busy core about each run in turn. It now asks about all at once.
+
+### At full size
+
+These are of the append and the refresh together, on eight cores of a loaded machine.
+
+| 100 tables of | Idle, s | As their reruns begin | Later in them | After them |
+|--:|--:|--:|--:|--:|
+| 12,000 bundles | 3.2, 3.9 | 13 | | 4.5, with 3.7 times the catalog's CPU |
+| 144,000 | 4.1, 4.1, 5.1 | 7.6, 8.0 | Over 120, soon after a takeover | Not timed |
+
+In that slow one, the last table had its new blocks after about 85 s. But the command had not returned after 120, since a refresh takes at least three plans, and each took 20 to 45 s.
+
+A plan asks which run made each bundle. The [summaries](large-tables.md) answer that from their root while few runs alternate. But a rerun commits all over its table, and even when it is done,
+changed and unchanged bundles differ in who last changed them. So a plan reads most leaves: up to 225,000 records, with an entry for each of 14 million bundles. It read them twice, and now does so once.
+The gain of that is not shown. With it, and the reruns from 23 to 43% done, the new blocks came after about 78 s and the command returned after 127, while the machine's load was 330 to 620.
+
+That still grows with the tables, and what would end it is not built. The summaries could keep makers apart from changers, and a plan beside a rerun could leave out the bundles that it only defers.
 
 ## Eleven more seeds
 
@@ -111,6 +128,14 @@ Of the oracle's seeds 2000000200 to 2000002199, eleven failed. None showed a wro
 judges only the whole table. A typo over `--blocks` of one bundle would then have emptied it. So only its growth since the run's open is left out.
 
 ## Open
+
+Of the seeds 2000003000 to 2000005999, three failed, and none with a wrong row.
+
+| Seed, less 2,000,000,000 | What happens | State |
+|---|---|---|
+| 3555 | The model took bundles that an import had never had for retracted, and so gave an update a claim to them | The model's. Corrected |
+| 3817 | A source has an undo, and then reads one import in only some bundles. A table that reads it whole is refused for fewer rows of that import | Among the known issues. To call such a fresh bundle moved could also free a source that was rolled back and filled again |
+| 5428 | An undo leaves bundles without a recipe, and an update changes their rows. The refresh is rightly blocked, but the judge knows such bundles by their rows | The judge's. Open |
 
 The simulator's seeds 100 to 2099 with refreshes hold, under a judge that wants a rerun's function in each ceded bundle, and counts a served table's rounds itself.
 Its seed 7101212 with appends fails. A rerun cedes a bundle, an older run writes it, and a refresh then rightly gives it the rerun's function. The judge allows that only straight after the ceding.

@@ -58,6 +58,21 @@ Step 4 made 2 requests of 20 in its test.
 The first build kept nothing of a `lag`, and spared nothing: numbering the rows as they are read was a window without the block among its keys, which ended the proof that rows stay in their bundles.
 Every answer was still right, so only a test of what is kept showed it.
 
+With all four steps, on 20 million rows and the same kind of machine, once each:
+
+| | First run: s, CPU s | DuckDB | A refresh's share of the CPU |
+|---|--:|--:|--:|
+| `daily` | 0.96, 2.2 | 0.55, 1.6 | 17%, which is 0.28 s |
+| `distinct` | 3.47, 10.5 | 1.68, 6.4 | |
+| `many_keys` | 2.94, 9.1 | 2.21, 7.2 | |
+| `first_seen` | 4.91, 13.2 | 4.53, 16.7 | |
+| `balances` | 8.70, 25.4 | 11.61, 43.4 | 18% |
+| `lag` | 4.43, 13.4 | 4.61, 17.8 | 8%, of 10 million rows |
+| `one_key` | 2.75, 8.0 | 3.23, 9.4 | 10%, likewise |
+
+In a refresh of `balances`, receiving, copying and hashing the old summaries take about a third of the CPU, and the rest of the profile is flat. Decoding them in place might save an eighth,
+which would leave 16%, so it was not built.
+
 ## What stands in the way
 
 - With about as many keys as rows, a refresh reads all summaries. That does not shrink as the history grows. An index by key would, but only for a few hundred new keys.
