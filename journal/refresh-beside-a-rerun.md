@@ -99,7 +99,7 @@ fix had caught up. The likely cause is that the refresh asked the busy core abou
 
 ### At full size
 
-These are of the append and the refresh together, on eight cores of a loaded machine.
+These are of the append and the refresh together, on eight cores of a loaded machine. Every table's rows were right afterwards.
 
 | 100 tables of | Idle, s | As their reruns begin | Later in them | After them |
 |--:|--:|--:|--:|--:|
