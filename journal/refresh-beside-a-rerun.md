@@ -138,4 +138,5 @@ Of the seeds 2000003000 to 2000005999, three failed, and none with a wrong row.
 | 5428 | An undo leaves bundles without a recipe, and an update changes their rows. The refresh is rightly blocked, but the judge knows such bundles by their rows | The judge's. Open |
 
 The simulator's seeds 100 to 2099 with refreshes hold, under a judge that wants a rerun's function in each ceded bundle, and counts a served table's rounds itself.
-Its seed 7101212 with appends fails. A rerun cedes a bundle, an older run writes it, and a refresh then rightly gives it the rerun's function. The judge allows that only straight after the ceding.
+Its seed 7101212 with appends failed. A rerun cedes a bundle, an older run writes it, and a refresh then rightly gives it the rerun's function. The judge allowed that only straight after the ceding.
+It now looks back past older runs, and also requires that the rerun has settled the bundle without a commit.

@@ -1,4 +1,4 @@
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use rebundle_model::api::nodes::Faults;
@@ -99,6 +99,22 @@ fn a_reply_lost_at_the_very_end_costs_a_few_hundred_milliseconds() {
         world.finish("fix")
     };
     assert!(time(0) < 15_200 && time(1) < time(0) + 300, "{} and {}", time(0), time(1));
+}
+
+#[test]
+fn a_request_may_be_six_times_one_that_the_catalog_has_taken() {
+    let mut world = World::new(Config::default(), 20, 4, vec![10; 2000]);
+    world.catalog_write_ms = 400;
+    let sizes = Rc::new(RefCell::new(Vec::new()));
+    let noted = Rc::clone(&sizes);
+    world.on_request = Box::new(move |_, request| {
+        if let RequestBody::Jobs { commits, .. } = &request.body {
+            noted.borrow_mut().push(commits.len());
+        }
+    });
+    world.submit(Ask::new("fix"));
+    world.finish("fix");
+    assert_eq!(sizes.borrow()[..3], [1, 64, 384]);
 }
 
 #[test]
@@ -248,4 +264,19 @@ fn other_users_calls_take_no_turn_from_the_commits_of_a_saturated_catalog() {
     }
     let per_second = (committed(&world) - before) * 1000 / (world.now - began);
     assert!(per_second > 2700 && world.count(Rare::CallsRodeWithJobs) >= 8, "{per_second}");
+}
+
+#[test]
+fn a_window_that_grew_under_no_limit_does_not_flood_the_catalog_of_a_later_run() {
+    let mut world = World::new(Config::default(), 20, 4, vec![10; 24_000]);
+    world.catalog_write_ms = 400;
+    world.submit(Ask::new("free"));
+    world.finish("free");
+    assert!(world.scheduler.commit_window() > 20);
+    world.pass(6000);
+    world.set_faults(Faults { requests_per_minute: Some(350), ..Faults::NONE });
+    world.submit(Ask::new("limited"));
+    world.finish("limited");
+    assert_eq!(world.scheduler.pressure(world.clock()).requests_refused, 0);
+    assert_eq!(world.status("limited").work.ever_unresolved, 0);
 }
