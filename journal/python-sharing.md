@@ -128,6 +128,9 @@ All twelve on 16 bundles took 19.3 and 17.8 s, against 21.3 and 17.4: no gain th
 
 The scheduler does not know a slot's size, so slots of 1 GiB forgo the tenth that sharing saved them. The twelve with `SOURCE` fork for nearly every turn too, but still gain: 86 CPU s against 97.
 
+On a store of 30 MB/s, the first build of that rule still shared only 2 to 6 tasks, and read 1.3 GB for 16 bundles. A run's cost includes its waits for the store, so by estimate they all counted as too costly to share.
+That rule now lapses on a slow store too. This is tested with model workers, and was not timed on a cluster.
+
 **Wrong guess:** that the walks were most of it. Without them, sharing still took a fifth more.
 
 ## Where the time goes
@@ -154,6 +157,18 @@ Shares of all samples on the measured cores, for 48 bundles of 20 MB. The runner
 | The commit and its answer | 31 | 29 | 27 |
 
 On a large bundle, Python is 87% of a row loop's CPU time. On one of 4,000 logs, its 643 calls take 3 to 14 times as long as the pool's one, in plain Python. Our checks of conversions and the runner add 33 to 100% to that.
+
+## The aims
+
+The pool's wall time over ours, for `bench/python` and `bench/python_source`, which have been profiled. Each is one or two runs on a busy machine, after a warm-up. For the small bundles, other work shared the cores, except for the loop.
+
+| Work | Aim | 16 bundles of 20 MB | 200 of 0.3 MB |
+|---|--:|--:|--:|
+| Vectorised and alone, the median of eight | 1 | 0.75 | 0.53 |
+| The worst of those | 0.5 | 0.14 | 0.30 |
+| Twelve at once | 1.5 | 0.83 | Not timed. The seven have 0.46 |
+| Twelve with `SOURCE` | 2.5 | 2.9 | 1.24 |
+| A row loop | 0.95 | 0.57, 0.94, 0.95, 0.96 | 0.13, for one |
 
 ## What stands in the way
 
