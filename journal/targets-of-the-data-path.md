@@ -15,16 +15,17 @@ The *small day* is `bench/run day --seed 4101 --bundles 16 --mean-rows 200000 --
 | Each of `analysts` alone, in CPU time | 1 at worst | 1.0 at the median, 0.64 at worst | Missed |
 | Six contracts with short lives, in CPU time | 2 | 0.8, 2.0, 2.2, 3.0, 6 and 6 | Five met |
 | What one in two of 16 bundles reads | 15% | At most 11% of its source. Payments to named wallets, which no filter has, read all | Met for contracts |
-| Minute prices on 5 million rows, against DuckDB on four cores | 1 | 0.68: 0.65 s against 0.44, or 1.85 CPU s against 1.38 | Missed |
-| What 100,000 tokens add to a decoder | 15% | 46%, and 54% in CPU time | Missed |
+| Minute prices on 5 million rows, against DuckDB on four cores | 1 | 0.67: 0.66 s against 0.44, or 1.86 CPU s against 1.47 | Missed |
+| The same as of a time | 2 | 1.88: 1.13 s against 2.12 | Missed |
+| What 100,000 tokens add to a decoder | 15% | 45%, and 48% in CPU time | Missed |
 | The hundred's output, over the pool's | 10% | 8.9% | Met |
 | The hundred's reads, over their sources | 1.3 | 2.3: 2.7 GB for 1.17 | Missed |
 | Slots killed | None | [None in 14 runs](slot-memory.md#what-a-crowded-slot-held) | Met |
 
 The import of those 1.17 GB took 11 to 14 CPU s, and their filters 2.4 to 3.8 more, in the background.
 
-Prices and tokens were timed on a664e414. Lookups have since fetched their hash tables' slots ahead. Those searches were 7% of the decoder's samples, and **the gain was not timed.**
-As-of joins, and the hundred models that each join one event to transactions, were not timed again.
+Lookups now fetch their hash tables' slots ahead. Before that, the tokens added 54 and 60% of CPU time, in two medians of three or four runs. The builds did not alternate, so the gain is near the noise.
+The hundred models that each join one event to transactions were not timed again.
 
 ## Where the wall time goes
 
@@ -37,6 +38,6 @@ The hundred wait about a second for their submits. Then each of eight slots plan
 
 - **The profile is flat.** In 22 mixed models, the scan has 21%, the writer about 20%, key tables 11% and expressions 9%. No function has over 8%. The largest copies, which clear a page before it is
   decompressed and join a step's batches, are 1.3% each.
-- **Tokens.** The join adds 1.2 CPU s to 5 million rows, and DuckDB's adds 1.1. The aim allows 0.33, since our decoder is four times as quick as DuckDB's. The probe is 15% of the samples and the memo's seal 3%. The rest writes two more columns.
+- **Tokens.** The join adds 1.05 CPU s to 5 million rows, and DuckDB's adds 1.1 to 1.5. The aim allows 0.33, since our decoder is four times as quick as DuckDB's. The probe is 15% of the samples and the memo's seal 3%. The rest writes two more columns.
 - **Prices.** Reading and indexing them is 27% of the samples, and the control plane 13%. To foresee the size of the matches, a batch's keys are computed twice, which is 5%. Without that, it would still miss.
 - **A model alone** fetches its columns over HTTP and checks them, where the pool reads local files.
