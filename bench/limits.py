@@ -10,6 +10,7 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import tempfile
 import threading
 import time
@@ -18,15 +19,51 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
-from deployment import MB, ROLES, Deployment, Options, Refused, repeating, report, timed, until
+from deployment import (
+    HTTP,
+    MB,
+    ROLES,
+    Deployment,
+    Options,
+    Refused,
+    free_url,
+    port_of,
+    repeating,
+    report,
+    timed,
+    until,
+)
 from main import Chain
 from work import RELEASE, WORKS, A, Job
 
 DOZEN = WORKS["dozen"]
 BACKENDS, SLOWER = 16, 10
+WATCHED = {
+    "busy_slots": ("busy_slots", 1),
+    "wanted_slots": ("wanted_slots", 1),
+    "window_mb": ("store_window_bytes", MB),
+    "committed": ('bundles{state="committed"}', 1),
+}
 
 
 class Trial(Deployment):
+    def start_store(self) -> None:
+        super().start_store()
+        if self.options.state_apart:
+            self.move_the_state()
+
+    def move_the_state(self) -> None:
+        url, stores = free_url(), self.dir / "stores.toml"
+        settings = (self.dir / "store.toml").read_text().partition("[emulation]")[0]
+        settings = settings.replace(str(self.dir / "store"), str(self.dir / "state"))
+        settings = settings.replace(f":{port_of(self.store)}", f":{port_of(url)}")
+        (self.dir / "state.toml").write_text(settings)
+        command = [self.options.binary, "store", "--config", self.dir / "state.toml"]
+        self.nodes["state"] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        until(lambda: HTTP.open(f"{url}/_/metrics"))
+        data, state = stores.read_text().split("[state_store]")
+        stores.write_text(f"{data}[state_store]{state.replace(self.store, url)}")
+
     def fill(self, bundles: int | None = None, rows: int | None = None) -> None:
         size = (
             f"--bundles {bundles or self.options.bundles} --mean-rows {rows or self.options.rows}"
@@ -71,10 +108,12 @@ class Trial(Deployment):
                 trouble.result()
                 return works
 
-        def look() -> tuple[float, float]:
+        def look() -> list[float]:
             with contextlib.suppress(OSError, Refused):
-                return self.metric("busy_slots"), self.metric("wanted_slots")
-            return 0, 0
+                text = self.get(f"{self.urls[self.active('scheduler')]}/metrics").decode()
+                found = dict(re.findall(r"\nrebundle_(\S+) (\S+)", text))
+                return [float(found.get(metric, 0)) / unit for metric, unit in WATCHED.values()]
+            return [0] * len(WATCHED)
 
         slow = self.metric("store_first_backend_bytes_total")
         with repeating(look, 0.5) as looks:
@@ -86,9 +125,8 @@ class Trial(Deployment):
         metrics = self.get(f"{self.urls[self.active('scheduler')]}/metrics").decode()
         for path, count in re.findall(r'path="(split|backup|shared_task)"} (\d+)', metrics):
             report(f"{name}.{path}", int(count), "since the scheduler began")
-        for figure, values in zip(("busy", "wanted"), zip(*looks, strict=True), strict=True):
-            tenths = (values[len(values) * n // 10] for n in range(10))
-            report(f"{name}.{figure}_slots", " ".join(f"{it:.0f}" for it in tenths), "by tenths")
+        for figure, values in zip(WATCHED, zip(*looks, strict=True), strict=True):
+            report(f"{name}.{figure}", " ".join(f"{it:.0f}" for it in values[::4]), "every 2 s")
         return self.seconds
 
     def verify(self, *names: str) -> dict[str, float]:
@@ -102,6 +140,11 @@ class Trial(Deployment):
                 sizes[name] = sum(it.stat().st_size for it in out.rglob("*.parquet")) / MB
                 shutil.rmtree(out)
         return sizes
+
+    def discard(self, name: str) -> None:
+        for job in DOZEN:
+            self.call("drop", f"{name}_{job.name}")
+        self.call("gc")
 
     def start_all(self, names: list[str]) -> None:
         for name in names:
@@ -263,6 +306,7 @@ def main() -> None:
     add("--store-total", type=int, default=25, help="saturated: the store's MB a second")
     add("--backend-rate", type=int, default=20, help="backend: a sound one's MB a second")
     add("--connection-rate", type=int, default=1, help="leaders and on: MB a second")
+    add("--state-apart", action="store_true", help="keep the state on a store without a cap")
     add("--binary", type=Path, default=RELEASE / "rebundle", help="the rebundle to time")
     add("--tools", type=Path, default=RELEASE, help="holds the generator and checker to use")
     add("--scratch", type=Path, default=Path("/dev/shm"), help="a tmpfs")
