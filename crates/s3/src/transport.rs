@@ -9,8 +9,8 @@
 //! a store that has named itself as one that replaces a part in one step gets it again after any fault.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -23,6 +23,7 @@ use object_store::client::{
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::create::Raced;
 use crate::delays::Stopwatch;
 use crate::error::{ErrorKind, is_definite, is_spoiled_in_transit};
 use crate::hedge::{Hedging, Rescue};
@@ -32,6 +33,8 @@ use crate::throttle::{Prefix, Throttle};
 
 /// A large read may take as long as it keeps moving.
 const SILENCE: Duration = Duration::from_secs(30);
+/// MinIO waits 30 s for a machine that hangs, on every read, and then answers from the others.
+const SILENCE_OF_A_SCAN: Duration = Duration::from_secs(40);
 /// An upload that is slower than this many bytes a second counts as stuck.
 const SLOWEST_UPLOAD: usize = 64 << 10;
 /// Only a backstop. The HTTP client's read timeout counts the time to send the body, so each upload
@@ -76,8 +79,12 @@ impl Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let connect = |wait| crate::balance::connect(options.clone().with_read_timeout(wait));
-        let clients = [connect(SILENCE)?, connect(SILENCE)?, connect(LONGEST_UPLOAD)?];
+        let addresses = Arc::new(AtomicUsize::new(1));
+        let connect = |wait| {
+            crate::balance::connect(options.clone().with_read_timeout(wait), Arc::clone(&addresses))
+        };
+        let clients =
+            [connect(SILENCE_OF_A_SCAN)?, connect(SILENCE_OF_A_SCAN)?, connect(LONGEST_UPLOAD)?];
         Ok(HttpClient::new(Transport::new(*self, clients)))
     }
 }
@@ -169,7 +176,9 @@ impl Transport {
         let bytes = request.body().content_length();
         let sending = Duration::from_secs((bytes / SLOWEST_UPLOAD) as u64);
         let upload = (!sending.is_zero()).then_some(bytes);
-        let mut deadline = Instant::now() + SILENCE + sending;
+        let is_of_a_scan = request.extensions().get::<Resumed>().is_some();
+        let silence = if is_of_a_scan { SILENCE_OF_A_SCAN } else { SILENCE };
+        let mut deadline = Instant::now() + silence + sending;
         let send = async |rescue: Option<Rescue>| {
             let reply = self.send(request.clone(), upload).await;
             // The first copy that ends drops the others, so this one has gained.
@@ -181,7 +190,8 @@ impl Transport {
         let mut copies = FuturesUnordered::from_iter([send(None)]);
         let rescue = Rescue::of(upload.is_some() || range_bytes(request) > Some(SMALL_READ_BYTES));
         let (mut hedges, mut _permit) = (0, None);
-        let most_hedges = if is_of_parts(request) { 0 } else { upload.map_or(SMALL_HEDGES, |_| 1) };
+        let goes_alone = is_of_parts(request) || request.extensions().get::<Raced>().is_some();
+        let most_hedges = if goes_alone { 0 } else { upload.map_or(SMALL_HEDGES, |_| 1) };
         let late_after = self.hedging.late_after().filter(|_| request.method().is_safe());
         let late_after = late_after.map(|it| it.max(self.latency.long_gap()));
         let mut late_after = late_after.filter(|it| *it < self.latency.patience(upload));
@@ -290,7 +300,7 @@ impl Transport {
 }
 
 /// Whether this is a part of an upload, or its completion.
-fn is_of_parts(request: &HttpRequest) -> bool {
+pub fn is_of_parts(request: &HttpRequest) -> bool {
     let mut query = request.uri().query().unwrap_or_default().split('&');
     matches!(request.method().as_str(), "PUT" | "POST")
         && query.any(|pair| pair.starts_with("uploadId="))
@@ -300,6 +310,11 @@ fn range_bytes(request: &HttpRequest) -> Option<u64> {
     let range = request.headers().get("range")?.to_str().ok()?.strip_prefix("bytes=")?;
     let (first, last) = range.split_once('-')?;
     (last.parse::<u64>().ok()? + 1).checked_sub(first.parse().ok()?)
+}
+
+#[cfg(test)]
+pub fn around(client: HttpClient) -> HttpClient {
+    HttpClient::new(Transport::new(Connector::default(), [client.clone(), client.clone(), client]))
 }
 
 #[cfg(test)]
