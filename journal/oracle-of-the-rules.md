@@ -101,7 +101,8 @@ New seeds from 150,000,000 were played while those were mended, each on the buil
 | 9585 | **A loss.** A source with a skipped bundle was read as empty there, since an import behind it had had a reorg and the table had another arm's rows. But no source carried that arm | Fixed. It is a gap |
 | 4799, 5913, 6419 | More overlapping appends | They hold since the fixes above |
 | 4007 | A `--from-block` whose files have neither rows nor ranges ends its source there | The judge's. Corrected |
-| 9558, 34963 | The judge had excused the refusal of any retracted file. Once it demanded that an append pass over one, it demanded that of parts too | The judge's. A file that is called a part counts as a shard |
+| 9558, 34963, 43088 | The judge had excused the refusal of any retracted file. Once it demanded that an append pass over one, it demanded that of parts too | The judge's. A file that is called a part counts as a shard |
+| 41329 | Nor does an append pass over a file if the source is unsure of a quiet stretch in its blocks | The judge's. Corrected |
 | 24052 | A run removed a bundle whose only rows were retracted, while another arm had none | The judge's. Corrected |
 | 25596 | A source moved to an equal export, and followed its `--replace`. That is the user's word | The judge's. Corrected |
 | 30963 | A table followed a source that had lost rows by `publish --allow-shrink`. So is that | The judge's. Corrected |
@@ -111,7 +112,7 @@ In 102006376 the player resumed a run whose hint asks for a new one.
 
 ## Open
 
-No seed is known to fail. But about 35,000 new seeds were played on three builds, and not on the last, and they still showed one loss and six mistakes of the judge.
+No seed is known to fail. But 44,000 new seeds were played on three builds, and not on the last, and they still showed one loss and eight mistakes of the judge.
 
 - A fix is refused while a source is stale after a `--replace`, `restore` or lake's compaction, even if the rows are the same. `refresh` lifts that.
 - A run that was opened on a declared import is not judged again when that import gains rows. The declaration was false then, but the judge would count it as a loss.

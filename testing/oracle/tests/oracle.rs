@@ -285,3 +285,8 @@ fn an_overlapping_append_fills_a_hole_without_rows() {
 fn the_judge_knows_of_empty_arms_named_parts_and_rows_that_a_source_gave_up() {
     [150_024_052, 150_025_596, 150_030_963, 150_034_963].into_iter().for_each(assert_holds);
 }
+
+#[test]
+fn the_judge_knows_that_a_source_must_be_sure_of_a_retracted_files_blocks() {
+    assert_holds(150_041_329);
+}

@@ -23,7 +23,8 @@ impl Judge<'_> {
         let may_be_shards = export.layout == Layout::BundleParts;
         let repeats_an_unreplaced_file = previous.iter().any(|it| {
             files.iter().any(|file| {
-                it.has_retracted(file) && (may_be_shards || !it.passes_over(import, file))
+                it.has_retracted(file)
+                    && (may_be_shards || !it.passes_over(import, file) || it.may_be_unsure_of(file))
             })
         });
         let has_rows = files.iter().any(|file| !file.rows.is_empty());

@@ -219,6 +219,14 @@ impl Version {
             && file.rows.last().is_some_and(|row| row.block < self.tip)
     }
 
+    /// Whether a stretch without rows may look like a hole among the blocks that a `file` spans.
+    pub fn may_be_unsure_of(&self, file: &File) -> bool {
+        let ends = file.rows.first().zip(file.rows.last());
+        ends.is_some_and(|(a, b)| {
+            self.blocks(a.block..b.block).iter().any(|it| it.may_be_doubted())
+        })
+    }
+
     /// Whether its files vouch for all blocks of a bundle that have rows, and leave none unsure.
     pub fn is_surely_complete(&self, bundle: usize) -> bool {
         let Range { start, end } = blocks_of(bundle..bundle + 1);
