@@ -142,6 +142,7 @@ Twelve tables of 540,000 mostly empty bundles were stopped at 48% of their first
 
 | Aim | Measured | Why |
 |---|---|---|
+| The choked dozen at 2,750 | 2,588 at 42,000 bundles, on cores that other work shared | The first minute was slow, while the machine was at its busiest. The next two settled 2,845 a second, of the 2,859 that lost replies allow. Two users ran small runs, the slowest in 16 s |
 | The unlimited dozen at 8,000 | 3,793 on 8 cores, before these changes | A job takes 1.5 ms of CPU: 0.9 in workers, 0.3 in the stand-in, 0.3 in the leaders. So 8,000 need 12 cores. The loops allow about 9,000, and half of the catalog's is reads of the state |
 | A small run in 3 s | 3.4 s at the median beside the choked dozen | Four requests in a row each wait about 0.45 s for their turn and write. A lost reply adds 2 s. Where cores are short, each durable write takes 0.3 to 1 s |
 | An idle one in 0.7 s | 1.0 s | Tokens and the reservation 0.12, the submit 0.3, the run 0.3, and Iceberg's metadata 0.33 |
