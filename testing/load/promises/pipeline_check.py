@@ -22,8 +22,7 @@ INPUTS = {
 # What the docs let stop a sound command while others are at work.
 UNFIT_SOURCE = r"half rewritten|is still rewriting|other forks?|another fork|different forks|earlier fork|two forks|ends at|lacks blocks"
 EXCUSES = {
-    "run refused": UNFIT_SOURCE
-    + r"|cancelled before it was accepted|published or restored after|retracted",
+    "run refused": UNFIT_SOURCE + r"|cancelled before it was accepted|retracted",
     "run failed": r"a refresh has made these rows|has been retracted|lack this run's change",
     "rollback refused": r"expired|is still rewriting|was replaced|are due|nothing to|committed no",
     "rollback failed": r"are due here",
@@ -36,6 +35,7 @@ LAGS = re.compile(
     r"(?:(on an earlier fork than|may have moved to)|has fewer rows of) .*?blocks (\d+):"
 )
 UNWRITTEN = re.compile(r"has a gap: run `(f\d+)-\w+` has not written")
+OVERTAKEN = re.compile(r"`(\S+)` was dropped, published, restored or applied after this run")
 STOPPED = re.compile(r"run `(\w+)` has (?:put another function|not replaced)")
 
 
@@ -175,6 +175,13 @@ class PipelineCheck(Check):
                 ):
                     self.fault("P3", f"{at} is cancelled, and nobody asked for that")
                 if not counts:
+                    if any(
+                        it["t1"] < view["t0"]
+                        and it["state"] in ENDED
+                        and it["state"] != view["state"]
+                        for it in views
+                    ):
+                        self.fault("P3", f"{at}: a refresh is {view['state']} after its end")
                     continue
                 if counts["total"] != sum(counts[it] for it in STATES):
                     self.fault("J11", f"{at}: counts do not add up")
@@ -221,8 +228,10 @@ class PipelineCheck(Check):
                 self.fault(
                     "P5", f"{what} exited {tries[-1]['code']}, and exists: {tries[-1]['err']}"
                 )
-            elif (gap := UNWRITTEN.search(tries[-1]["err"])) and self.done_at(gap[1]) > spec["t0"]:
+            elif spec["op"] == "submit" and self.may_meet_a_gap(tries[-1]):
                 self.counts["runs refused for a refresh's gap"] += 1
+            elif spec["op"] == "submit" and self.was_overtaken(tries[-1]):
+                self.counts["runs that a publish overtook"] += 1
             elif tries[-1]["code"] == 2:
                 self.excuse(f"{noun} refused", tries[-1]["err"], what) if spec["op"] in (
                     "submit",
@@ -281,6 +290,36 @@ class PipelineCheck(Check):
             ):
                 self.excuse(f"{it['op']} refused", it["err"], f"{it['args']} at {it['t0']}")
 
+    def fresh_since(self, space: str, table: str, at: float) -> float:
+        """When the last refresh began that had made a table fresh by then, or 0."""
+        undos = [it for name in above(table) for it in self.undos[space, name] if it["t0"] < at]
+        # An undo may put back rows of any age.
+        undone = max((it["ended"] for it in undos), default=0)
+        refreshes = self.refreshes[space, table]
+        return max((it["t0"] for it in refreshes if undone < it["t0"] < it["done"] < at), default=0)
+
+    def may_meet_a_gap(self, submit: Entry) -> bool:
+        """Whether it was refused for bundles that a refresh had yet to write, and no later one had."""
+        found, space = UNWRITTEN.search(submit["err"]), submit["space"]
+        if not found or submit["code"] != 2 or not (refresh := self.spec.get(found[1])):
+            return False
+        t0, inputs = self.spec[submit["run"]]["t0"], INPUTS[submit["table"]]
+        filled = min(
+            (self.fresh_since(space, it, t0) for it in inputs if it in SOURCE), default=NEVER
+        )
+        ended = min((it["t1"] for it in self.seen[found[1]] if it["state"] in ENDED), default=NEVER)
+        return refresh["t0"] < submit["t1"] and t0 < refresh["done"] and filled < ended
+
+    def was_overtaken(self, submit: Entry) -> bool:
+        """Whether it was refused for a publish that may have come while it was on its way."""
+        found = OVERTAKEN.search(submit["err"]) if submit["code"] == 2 else None
+        return found is not None and any(
+            found[1] == f"{it['space']}.{it['table']}"
+            and it["t0"] < submit["t1"]
+            and (self.spec[submit["run"]]["t0"] < it["t1"] or not it["is_sure"])
+            for it in self.ops["published"]
+        )
+
     def may_lag(self, publish: Entry) -> bool:
         """Whether it was refused for the blocks of a reorg or an append that its table's input may have missed."""
         found, space = LAGS.search(publish["err"]), publish["space"]
@@ -288,10 +327,7 @@ class PipelineCheck(Check):
             it for it in self.spec.values() if f"{space}.{it.get('into')}" == publish["args"][1]
         )
         source, t0 = SOURCE[run["table"]], run["t0"]
-        undos = [it for name in above(source) for it in self.undos[space, name] if it["t0"] < t0]
-        refreshes = [it["t0"] for it in self.refreshes[space, source] if it["done"] < t0]
-        # An undo may put back rows of any age.
-        followed_until = t0 if source == "logs" else 0 if undos else max(refreshes, default=0)
+        followed_until = t0 if source == "logs" else self.fresh_since(space, source, t0)
         return found is not None and any(
             it["is_reorg"] and it["forks"][-1][0] <= int(found[2])
             if found[1]
