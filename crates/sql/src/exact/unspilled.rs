@@ -10,6 +10,7 @@ use datafusion::logical_expr::Accumulator;
 const LEAST_BYTES: usize = 64 << 20;
 /// To measure a set may take a pass over it, so that waits for this many rows, and for an eighth more.
 const UNMEASURED_ROWS: usize = 256;
+const VALUES: &str = "the values that a window's aggregate keeps";
 
 /// The memory for that. It is most of a slot's, since there is no other way to go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -29,9 +30,14 @@ impl Unspilled {
         self.fit("the rows of a window's frame", bytes, 2)
     }
 
-    /// A set lies beside one of twice its size while it grows, and a list beside two copies while it is sorted.
+    /// A list lies beside two copies while it is sorted.
     pub fn fit_values(self, bytes: usize) -> Result<()> {
-        self.fit("the values that a window's aggregate keeps", bytes, 3)
+        self.fit(VALUES, bytes, 3)
+    }
+
+    /// A set's size counts its spare room, and only its table is copied when it grows.
+    fn fit_set(self, bytes: usize) -> Result<()> {
+        self.fit(VALUES, bytes, 1)
     }
 
     fn fit(self, what: &str, bytes: usize, copies: usize) -> Result<()> {
@@ -67,7 +73,7 @@ impl Accumulator for Watched {
             return Ok(());
         }
         self.due = UNMEASURED_ROWS.max(self.rows / 8);
-        self.memory.fit_values(self.values.size())
+        self.memory.fit_set(self.values.size())
     }
 
     fn supports_retract_batch(&self) -> bool {
