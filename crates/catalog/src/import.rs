@@ -155,11 +155,10 @@ async fn check_against(
     if import.listing.files.iter().any(|it| it.origin.projection.is_some()) {
         let came: HashSet<_> = came.iter().map(|it| (&it.key, it.version())).collect();
         let gone = gone.iter().filter(|it| !came.contains(&(&it.key, it.version())));
-        let rewritten = BundleSet::covering(gone.map(|it| it.blocks));
-        changed
-            .iter_mut()
-            .for_each(|it| it.line = it.line.filter(|_| !rewritten.contains(it.bundle)));
+        censuses::begin_lines(&mut changed, &BundleSet::covering(gone.map(|it| it.blocks)));
     }
+    let replaced = retraction.as_ref().filter(|_| may_lose_blocks).map(|it| it.blocks);
+    censuses::begin_lines(&mut changed, &BundleSet::covering(replaced));
     if let Some((Earlier { witnesses, end, .. }, tip)) = earlier.as_ref().zip(previous.as_ref()) {
         let (files, is_later) =
             (&import.listing.files, |it: &NewCensus| it.bundle.first_block() >= *end);

@@ -121,6 +121,11 @@ pub fn plan(
     Ok((changed, stamps))
 }
 
+/// For `bundles` whose new rows may have any values, whatever their counts and hashes.
+pub fn begin_lines(changed: &mut [NewCensus], bundles: &BundleSet) {
+    changed.iter_mut().filter(|it| bundles.contains(it.bundle)).for_each(|it| it.line = None);
+}
+
 /// What vouched for a bundle says nothing of the export that has given it other `rows` since.
 fn carried(bundle: BundleId, old: &Census, rows: &BlockCounts) -> Vouching {
     let counts = (bundle.first_block()..).zip(zip(old.rows.unpack(), rows.unpack()));

@@ -192,8 +192,10 @@ impl Destination for Importer<'_> {
             let (new_table, id) = (cluster.new_table(), CensusId(cluster.next_serial() << 32));
             let (known, coverage) =
                 (read::find_table(&cluster.records, table)?, import.listing.coverage());
-            let (new, stamps) =
+            let (mut new, stamps) =
                 censuses::plan(&cluster.records, known.as_ref(), &coverage, recount, id)?;
+            let replaced = BundleSet::covering(retracted.filter(|_| may_lose_rows));
+            censuses::begin_lines(&mut new, &replaced);
             (new_table, known, new, stamps)
         };
         if let Some(known) = known.as_ref().filter(|_| !passed.is_empty()) {

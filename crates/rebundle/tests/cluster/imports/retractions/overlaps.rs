@@ -78,3 +78,32 @@ fn a_fork_without_hashes_may_differ_only_by_nulls() {
     cluster.ok("import list fork --from-block 299");
     assert_eq!(cluster.ok("query --csv 'select count(n) n from list'").stdout, "n\n299\n");
 }
+
+#[test]
+fn a_copy_from_before_a_correction_under_the_same_hashes_is_stale() {
+    let cluster = Cluster::start("--workers 1");
+    let export = |folder: &str, from: u32, n: &str| {
+        let query = format!(
+            "select b as block_number, sha256(b::text) as block_hash, {n} as n from range({from}, 3000) r(b)"
+        );
+        write_query(&cluster, &format!("{folder}/logs__{from}_to_2999"), &query);
+    };
+    export("sound", 0, "b");
+    export("spoilt", 0, "if(b between 1600 and 1699, 0, b)");
+    export("mended", 1000, "b");
+    cluster.ok("import old sound");
+    cluster.ok("import new spoilt");
+    for source in ["old", "new", "copy"] {
+        cluster.write(&format!("{source}.sql"), format!("select block_number, n from {source}"));
+    }
+    cluster.ok("run old.sql --into t");
+    cluster.ok("run new.sql --into copy");
+    cluster.ok("import new mended --from-block 1000 --replace");
+    cluster.ok("declare new --replaces old");
+    let rows = cluster.numbers("t");
+    cluster.run("run copy.sql --into t").exits(2).says("`rebundle refresh copy`");
+    assert_eq!(cluster.numbers("t"), rows);
+    cluster.ok("refresh copy");
+    cluster.ok("run copy.sql --into t");
+    assert_eq!(cluster.numbers("t"), rows);
+}
