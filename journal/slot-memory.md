@@ -130,6 +130,10 @@ Queries on 8 million rows in one bundle, in a default slot, before and after:
 
 A long frame is copied for each batch, so its time is quadratic.
 
+**The first caps were too tight.** Distinct values and a median's list could take 104 MiB, a third of what is spare. A trial by hand showed that this refused what had always worked:
+a running distinct count of a million hashes or 1.5 million addresses, and the median of 10 million integers. Their sizes count spare room. A set may now take all 312 MiB, and a list half.
+So the median of 8 million decimals above can get its slot killed again. A `lead` of 1.3 million hashes, which fitted before, is still refused; at 1.6 million it never fitted.
+
 ## Still open
 
 With its pool of 236 MiB full, that shared task has 410 MiB of data. The rest was not traced. It includes decoded pages, a step's rows, plans, freed pages, and the buffers of 73 sockets.

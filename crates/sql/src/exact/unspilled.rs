@@ -30,9 +30,9 @@ impl Unspilled {
         self.fit("the rows of a window's frame", bytes, 2)
     }
 
-    /// A list lies beside two copies while it is sorted.
+    /// A list's size counts its spare room, and it is copied to be sorted.
     pub fn fit_values(self, bytes: usize) -> Result<()> {
-        self.fit(VALUES, bytes, 3)
+        self.fit(VALUES, bytes, 2)
     }
 
     /// A set's size counts its spare room, and only its table is copied when it grows.
