@@ -94,6 +94,9 @@ On 4d5eada0, the 30,000 seeds from 140,000,000 had 14 violations. Each now has a
 | 3634, 23301, 25930 | A sparse import's overlapping append had an empty file, or the same bytes under a longer name, and lost what its names vouched for | Fixed |
 | 5341, 22075 | An overlap was compared without those files of its export that are passed over | Fixed |
 
+A trial by hand then found one more of the first kind. `--from-block N --replace` corrected values under the same hashes and counts, so neither a fork nor a count showed that an earlier copy was stale,
+and a move onto it lost 200 values. Such an import now begins a new line in the bundles that it retracts. No generated history had shown it.
+
 New seeds from 150,000,000 were played while those were mended, each on the build of its time.
 
 | Seeds, less 150,000,000 | Finding | State |
