@@ -161,3 +161,31 @@ steps, and trusted the product's count. It now counts a run's own panics itself.
 
 Two tests now expect a refusal where a job used to pass, and each former case is a known issue. In `incomplete/moves.rs`, a sum that mixes
 in a stamp became two columns. In `retractions/losses.rs`, a fork of nothing but nulls needs `--replace`. An independent reading found both less strict.
+
+## For 0.8.0
+
+Read by someone who wrote none of it: `git diff a664e414 1e42cb45`, and the four tightenings of 70ec520d. No mistake was switched on to show a gap.
+**None lets a loss or a wrong answer pass.** Those in bold let more needless refusals pass.
+
+| Change | Verdict |
+|---|---|
+| 70ec520d: a removed bundle must be due no rows; a named end must lie past the last row; a slow store's lead-in is back | Stricter |
+| 70ec520d: beside a rerun, only an untouched bundle may have an older whole input | Stricter, and since widened to the tables below such a bundle. Their own blocks must still be the newest. It goes by the order of names, and not by what a table reads. The manual gained a sentence to match |
+| The oracle no longer excuses an edit on the same rows of one import | Stricter |
+| It excuses rows that `--replace` or `publish --allow-shrink` took from a source | Accepted: that is the user's word, and the rule on replacing must still hold |
+| It takes the last end that gives a table's rows; a retraction ends its source; an empty arm of a union counts as retracted | Accepted. Up to that end no row differs, and a removed bundle must still be due none |
+| **A table from before a `--replace` or restore may be refused, whatever its counts** | Follows the manual, and is a known issue. `two_forks_are_a_gap...` now needs a refresh. After `--from-block --replace` the judge allows it in all bundles, where the manual and the product spare those below the reorg |
+| An append must pass over a retracted file | Put back, except for `part` names and blocks that may look like a hole. The manual demands it only where the file is proven orphaned |
+| **A resume follows its hints once** | It hides a refusal that asks for a declaration already made, which is a known issue |
+| The refresh model retracts only bundles that an import has had | As strict: rows are still compared exactly |
+| The simulator's ceded bundles | As strict. Older runs may have written in between, but the rerun must now have settled the bundle. Its crowd has transforms again |
+| **The simulator's `may_be_outgrown`** | It lets a released run be stopped by its rows so far against the most that it had at stake. It never asked whether the whole run would lose nine tenths, and now excuses more. Its check of lost rows is unchanged |
+| The black box's diffs count a retracted bundle as removed | As strict: counts must be equal, and a run now removes that bundle |
+| The independent check: a cancel excuses only its own refresh, and every failure of a refresh is judged | Stricter |
+| **The independent check: a refresh's gap, and a publish that lags** | The first held for ever after a cancelled refresh, and the second after any undo. Both now end with the next finished refresh |
+| The eviction test in `backlog.rs` hoards at load | As strict: the first function has had a turn when the second loads. It no longer shows that the watcher evicts in mid-turn, and it never told eviction from another cause of `Unshared` |
+| The proxy counts an upload's next key as its copy | As strict: only while the first is stalled, and only for the same file |
+| `late_copies_of_uploads_spoil_no_file_under_kms` is unchanged, but uploads now race | A broken upload is still retried under its key. If the race wins, the late copy meets no committed file, and the test does not notice that. Its half on imports is as before |
+| The held-up commit in `file_checks.rs` | Stricter: 2 s for 15, and by the product's own expiry |
+| A swap of 10 rows became 11 in `shrinking.rs` | Accepted: a tenth is a shrink, and a new test has both sides |
+| The cuts for a small run, and the hot bundle's order | Stricter |
