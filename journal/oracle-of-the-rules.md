@@ -115,7 +115,7 @@ In 102006376 the player resumed a run whose hint asks for a new one.
 
 ## Open
 
-No seed is known to fail. But 44,000 new seeds were played on three builds, and not on the last, and they still showed one loss and eight mistakes of the judge.
+No seed is known to fail. On the guards of 1e42cb45, the 30,000 new seeds from 170,000,000 have no violation. That is no proof: 44,000 on the three builds before showed one loss and eight mistakes of the judge, and an hour by hand found a loss that none had.
 
 - A fix is refused while a source is stale after a `--replace`, `restore` or lake's compaction, even if the rows are the same. `refresh` lifts that.
 - A run that was opened on a declared import is not judged again when that import gains rows. The declaration was false then, but the judge would count it as a loss.

@@ -56,3 +56,21 @@ Seeds 1 (twice), 2, 7 and 14 on the stand-in, and 6, 9 and 12 on MinIO, found no
 Of those, only 1, 12 and 14 had checks and diffs. CI's record is forged in 25 ways.
 
 At b214ad31, with offsets of 600 s, seed 4 on the stand-in and seed 9 on MinIO found nothing in 2,363 calls under 169 faults.
+
+## A failure in CI that a busy machine hides
+
+At a664e414 this test failed once in CI, and its output was cut from the log. It passed 47 times of 47 on a loaded machine, where most teams got no further than their first round.
+With priority over the load, as it has in CI, it failed 4 times of 30. Other seeds with 120 s of faults failed more often than not. A failed test's output is now repeated after the summary.
+
+| Failure | Cause |
+|---|---|
+| A diff removed more rows than the checker expected. This was the only kind on CI's seed | The checker. It still held that a run leaves a bundle that was retracted whole, and a run now removes it. The counts must still be equal |
+| A diff counted such a bundle as changed, though it had no rows | The product, since fixed |
+| A refresh exited 1 as cancelled, though only another one was | The product, since fixed. [Refreshes that share their work](refresh-beside-a-rerun.md) were cancelled together, and the manual said so |
+
+For the last, teaching the checker that rule would have been easiest, but 0.7.0 had no such rule, and a person's cancel would fail a scheduled job. Not handing over a refresh whose command still waits would have let
+detached ones pile up to the limit of 100. So each is now cancelled alone, and the work stops with the last. The price is that stopping all takes one cancel for each.
+
+**Wrong guesses:** that libfaketime's leftover files met a reused pid, and that a forgery depended on a run that may be refused.
+
+With the first and the last mended, 15 seeds of 120 s showed only the second, once.

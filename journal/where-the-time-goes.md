@@ -178,3 +178,5 @@ On this cluster, two of four imports at once failed after 30 s, waiting for a la
 | Uploads in parts wait for a slow holder, though another key would go elsewhere | The slowest 1% of uploads of 1 MiB took 17 times the typical one |
 
 The second question has only half an answer. 104 slots moved 1.0 GB/s without steering, on 20 store machines. 800 moved 22 GB/s with it, on 184, until the catalog held them back.
+
+The release has local mends since that run and no redesign. It was not run at full size again, since the 25 core-hours that were left would not start such a cluster.
