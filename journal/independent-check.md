@@ -37,7 +37,7 @@ noted with the times at which it began and ended. Every row names the runs and t
 Afterwards every run must end. All nodes are then restarted, the retention passes, and the store must hold the current files and no others.
 
 A load that has not reached its purpose exits 2: `wide` needs runs that were charged under a seventeenth of their source, and `stages` needs reads during a switch.
-A record that passes is then forged in up to 27 ways, and the checker must catch each under the right promise.
+A record that passes is then forged in up to 30 ways, and the checker must catch each under the right promise.
 
 ## What is promised
 
@@ -66,7 +66,18 @@ Findings carry these labels. P1 to P10 are the manual's ten promises, of which t
 | L10 to L12 | Collection takes all that is unused, and nothing else. `verify` finds a lost file | All; the last in `pipelines` |
 
 **Not checked.** Work that is computed twice and committed once. Shares of slots, priorities, pacing, memory bounds and cache hits. An Iceberg reader's tag of a stage, `decode`, dbt and rights. `--using`, `now()`, schema changes, backups,
-upgrades and clocks. Unions of chains were tried only without faults. The rig's caches never reach their bound, except by a full disk. The refusals that `pipelines` excuses are matched by their words.
+upgrades and clocks. Unions of chains were tried only without faults. The rig's caches never reach their bound, except by a full disk. Most refusals that `pipelines` excuses are matched by their words.
+
+Nor are these, which the project or the manual also promise:
+
+- Output streams under bounded credits. The largest bundle here has 40 MB, and not 10 million rows.
+- No work goes out for a bad run. The check sees only that the run does not exist.
+- An import of an Iceberg or Delta table has one snapshot's rows, and nothing is collected while an outside catalog names it.
+- A table that fails another's checks is not published over it. Only sound tables are published.
+- A function that is not deterministic lands once. Nodes halt on an empty or older store.
+- Refreshes that share their work are cancelled one by one. The load cancels only those whose command still waits.
+
+Nothing counts whether a stale worker of a hot bundle did commit last, though workers are paused.
 
 ## Results
 
@@ -159,3 +170,44 @@ With the fix, 9246 held. 9248 had two more refusals, which the checker now allow
 And a publish was refused for rows that had moved to a retracted bundle. By its logs, a refresh was half way through the new table, but that was not repeated by hand.
 
 By hand, one kill of the process that checks a function had blocked a refresh. Such a check now gets three tries.
+
+## The release of 0.8.0
+
+Release builds, new seeds and two minutes of faults each, three loads at a time on an overloaded machine. 35a51669 has two fixes more than 220a2e83.
+**No record had a lost or wrong row,** and no forgery passed.
+
+| Build | Load | Store and seed | Calls | Faults | Reached | Verdict |
+|---|---|---|--:|--:|---|---|
+| 220a2e83 | `reruns` | Stand-in 9601, MinIO 9607 | 5,252 | 55 | 277 runs | Held |
+| | `pages` | Stand-in 9604 | 2,512 | 32 | 24,419 commits, 14 undos | Held |
+| | `wide` | Stand-in 9606 | 13,922 | 31 | 677 runs in scans of over 16 | Held |
+| | `pipelines` | MinIO 9602, stand-in 9608 | 1,926 | 38 | 72 refreshes | Held |
+| | `projects` | Stand-in 9605 | 1,007 | 26 | 21 applies, 6 refreshes beside a rerun | Held |
+| | `stages` | Stand-in 9603 | 412 | 26 | 19 switches, with 10 kills and 118 reads during them | Held |
+| | 0.7.0's load of reruns | MinIO 9610 | 2,693 | 23 | 117 runs | Held |
+| | 0.7.0's load of pipelines | Stand-in 9611 | 1,138 | 26 | 54 refreshes | **Exit 1**, for two refused publishes |
+| 35a51669 | `reruns` | MinIO 9612 | 2,545 | 22 | Only 32 runs | Held |
+| | `pages` | MinIO 9617 | 2,222 | 27 | 22,092 commits, 24 undos | Held |
+| | `pipelines` | Stand-in 9613, MinIO 9614 | 2,194 | 40 | 86 refreshes | **Exit 1**, for three failed runs |
+| | | Stand-in 9618 | 1,583 | 24 | 85 refreshes | Held, by the mended checker |
+| | `projects` | MinIO 9616 | 873 | 12 | 15 applies, 1 refresh beside a rerun | Held |
+| | `stages` | MinIO 9615 | 489 | 37 | 25 switches, with 23 kills and 179 reads during them | Held |
+
+The failures were the checkers'. None was played again: each was traced in its record.
+
+| Seed | What happened | Change |
+|---|---|---|
+| 9611 | A refresh gave the old table an append, or a reorg, while the new one was made | None. That older checker lacks the case, and this one's rule allows both |
+| 9613, 9614 | Each run was cancelled, a refresh took a reorg into its table, and it was resumed. It failed with nothing committed, as [the manual says](../docs/concepts/refresh.md#refreshes-and-your-commands) | That is allowed if the record has such a reorg and refresh. Both records then hold |
+| 9501, on a test build without faults | A publish overtook a submit. The checker still had 0.7.0's words for that refusal | It is allowed only if the record has that publish |
+
+No second reader has checked those two changes. [Two other excuses](changed-tests.md#for-080) were narrowed, and a refresh that has ended must now stay so.
+
+These were tried by hand, on a test build of b33e8710:
+
+| Tried | Result |
+|---|---|
+| 184 refreshes beside 40 reruns, with 131 cancels, 67 kills of both schedulers and 95 waiting commands | Each cancel ended only its own refresh. The tables below got the fix if one was left, and not otherwise. `runs` lists no refreshes: only the web page and the HTTP API do |
+| 86 steps in which a total might lose blocks: by restores, replacements, successors, joins, unions, reorgs and undos, in runs, refreshes, publishes and stages | All as the manual says. In a union, one arm's reorg also excuses the other's loss of those blocks |
+
+A cancel takes two writes. By reading, a takeover between them leaves the shared work going, unless the cancel is repeated. So does a cancel just after a takeover in the middle of a handover. Neither was seen, and that work only makes tables fresh.

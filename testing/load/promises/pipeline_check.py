@@ -36,6 +36,7 @@ LAGS = re.compile(
 )
 UNWRITTEN = re.compile(r"has a gap: run `(f\d+)-\w+` has not written")
 OVERTAKEN = re.compile(r"`(\S+)` was dropped, published, restored or applied after this run")
+ORPHANED = re.compile(r"input was made before blocks (\d+):\d+ were retracted")
 STOPPED = re.compile(r"run `(\w+)` has (?:put another function|not replaced)")
 
 
@@ -44,6 +45,14 @@ def has_extended(call: Entry) -> bool:
     return call["op"] == "refresh" and any(
         it["state"] == "extended" for it in call["out"]["tables"]
     )
+
+
+def has_forked(version: Entry, block: int) -> bool:
+    return version["is_reorg"] and version["forks"][-1][0] <= block
+
+
+def causes_of(status: Entry) -> list[str]:
+    return [it["failure"]["cause"] for it in status.get("errors", [])]
 
 
 def above(table: str) -> set[str]:
@@ -263,6 +272,8 @@ class PipelineCheck(Check):
             for cause, detail in causes:
                 if spec["op"] != "submit":
                     self.fault("A11", f"{what} failed: {cause} {detail}")
+                elif self.may_be_orphaned(spec, cause):
+                    self.counts["failures for a reorg that a refresh had taken"] += 1
                 elif spec.get("flawed") is None or not re.search("check|unique|key", cause):
                     self.excuse(f"{noun} failed", f"{cause} {detail}", what)
             failures = [it for it in self.seen[run] if it["state"] == "failed"]
@@ -320,21 +331,40 @@ class PipelineCheck(Check):
             for it in self.ops["published"]
         )
 
+    def missed(self, run: Entry, until: float) -> list[Entry]:
+        """The versions of `logs` until then that a run's input may have missed."""
+        space, source, t0 = run["space"], SOURCE[run["table"]], run["t0"]
+        followed_until = t0 if source == "logs" else self.fresh_since(space, source, t0)
+        return [
+            it
+            for it in self.ops["version"]
+            if (it["space"], it["table"]) == (space, "logs")
+            if it["t1"] > followed_until and it["t0"] < until
+        ]
+
+    def may_be_orphaned(self, run: Entry, cause: str) -> bool:
+        """Whether it failed for a reorg that it may have missed, and that a refresh beside it may have taken."""
+        if not (found := ORPHANED.search(cause)):
+            return False
+        until = min(it["t1"] for it in self.seen[run["run"]] if cause in causes_of(it))
+        return any(
+            has_forked(version, int(found[1]))
+            and (it["op"], it.get("space")) == ("refresh", run["space"])
+            and it["t0"] < until
+            and it["done"] > max(run["t0"], version["t0"])
+            for version in self.missed(run, until)
+            for it in self.spec.values()
+        )
+
     def may_lag(self, publish: Entry) -> bool:
         """Whether it was refused for the blocks of a reorg or an append that its table's input may have missed."""
         found, space = LAGS.search(publish["err"]), publish["space"]
         run = next(
             it for it in self.spec.values() if f"{space}.{it.get('into')}" == publish["args"][1]
         )
-        source, t0 = SOURCE[run["table"]], run["t0"]
-        followed_until = t0 if source == "logs" else self.fresh_since(space, source, t0)
         return found is not None and any(
-            it["is_reorg"] and it["forks"][-1][0] <= int(found[2])
-            if found[1]
-            else int(found[2]) < it["end"]
-            for it in self.ops["version"]
-            if (it["space"], it["table"]) == (space, "logs")
-            if it["t1"] > followed_until and it["t0"] < publish["t1"]
+            has_forked(it, int(found[2])) if found[1] else int(found[2]) < it["end"]
+            for it in self.missed(run, publish["t1"])
         )
 
     # Reads

@@ -92,6 +92,10 @@ def forgeries() -> Iterator[Forgery]:
         error = "the input has a gap: run `f0000-1` has not written it"
         c.record.append({**done(c), "run": "r0000", "code": 2, "out": None, "err": error})
 
+    def needless_failure(c: PipelineCheck) -> None:
+        cause = "this run's input was made before blocks 1000:2000 were retracted"
+        c.final[done(c)["run"]]["errors"] = [{"failure": {"cause": cause, "detail": None}}]
+
     yield "P1", "a doubled row", lambda c: add(last(c, "plain")[3], 2)
     yield "P1", "a lost bundle", lambda c: last(c, "priced").pop(5)
     yield "P1", "two runs in a bundle", lambda c: last(c, "plain").append([0, "other", 1, 1, 1, 0])
@@ -141,6 +145,7 @@ def forgeries() -> Iterator[Forgery]:
     yield "A11", "a refresh fails for no documented cause", blocked
     yield "A11", "a publish is refused for a fork that never was", needless_refusal
     yield "A11", "a run is refused for the gap of no refresh", needless_gap
+    yield "A11", "a run fails for a reorg that never was", needless_failure
     yield "A11", "a command hangs", lambda c: done(c).update(code=None)
     yield (
         "L12",
