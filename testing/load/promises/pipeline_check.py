@@ -48,7 +48,7 @@ def has_extended(call: Entry) -> bool:
 
 
 def has_forked(version: Entry, block: int) -> bool:
-    return version["is_reorg"] and version["forks"][-1][0] <= block
+    return bool(version["is_reorg"] and version["forks"][-1][0] <= block)
 
 
 def causes_of(status: Entry) -> list[str]:
