@@ -59,8 +59,8 @@ At b214ad31, with offsets of 600 s, seed 4 on the stand-in and seed 9 on MinIO f
 
 ## A failure in CI that a busy machine hides
 
-At a664e414 this test failed once in CI, and its output was cut from the log. It passed 47 times of 47 on a loaded machine, where most teams got no further than their first round.
-With priority over the load, as it has in CI, it failed 4 times of 30. Other seeds with 120 s of faults failed more often than not. A failed test's output is now repeated after the summary.
+At a664e414 this test failed once in CI, and its output was cut from the log. It passed 56 times of 56 on a loaded machine, where most teams got no further than their first round.
+With priority over the load, as it has in CI, it failed 3 times of 33. Other seeds with 120 s of faults failed more often than not. A failed test's output is now repeated after the summary.
 
 | Failure | Cause |
 |---|---|
