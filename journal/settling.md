@@ -136,7 +136,9 @@ One run after both, with 32 slots, on 8 cores of a loaded machine. All hundred t
 
 The reruns' first 95 s settled 9,000 a second, with up to 446,000 in the backlog once the shrink guard let them go. They then ran at 35,000, with the scheduler's loop full. The last 45 s came after the last commit, while large tables' metadata is written in turn.
 
-Twelve tables of 540,000 mostly empty bundles were stopped at 48% of their first runs, for lack of cores. The scheduler then had 202 MB and the catalog 357. **Their reruns are untried.**
+Twelve tables of 540,000 bundles, 97% of them empty, ran once at 35a51669, on 32 cores beside the whole test suite. Their first runs took 241 s and their reruns 332, after which all twelve were right.
+The scheduler peaked at 414 MB and the catalog at 1,178. The scheduler's loop was busy for 93% of the first runs and 67% of the reruns, so it is the next limit. A small run took 3.9 s at the median and 55 at worst, which was not traced.
+With rows in every bundle, that size is untried.
 
 ## What stands in the way now
 
