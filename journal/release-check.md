@@ -40,16 +40,10 @@ A copy of each passes with and without its trigger. No verdict's condition was c
 "if no rows are missing". With that declaration, the two scripts' tables went from 6,000 rows to 5,332, and from 24,000 to 21,000. The promises assume that declarations are true. But those exports also change every value, so the error
 names the first changed row of each bundle, and not the blocks that lack rows. Naming those would let the user see that the declaration is false. It is not built.
 
-## Not checked
+## Upgrades from real older builds
 
-22 scripts start a build of 0.1.0, 0.2.0 or 0.5.0, and none was made. So **upgrades rest on CI's stored folders of formats 1 to 7 alone**, although the migrations were rewritten.
-Given no such build, most of these scripts let this release play the earlier one, so neither verdict means anything:
-
-| Verdict | Scripts |
-|---|---|
-| None | `upgrade_keeps_appended_backward_integers`, `upgrade_keeps_backward_integers`, `upgrade_keeps_files_out_of_order`, `upgrade_records_a_damaged_files_checksum`, `verify_passes_an_older_damaged_manifest`, `upgrade_changes_sql_in_mid_run`, `upgrade_leaves_state_open_to_workers`, `upgraded_table_ignores_the_clock`, `kill_in_upgrade_destroys_identity` |
-| A fault | `backup_cannot_go_back`, since a restored state halts its nodes, and `refresh_widens_an_old_per_bundle_function`, since its SQL is now a total, whose rows rightly change |
-| A pass | `old_address_outruns_the_spare_copy`, `old_client_import_hides_a_gap`, `old_scheduler_drives_upgraded_catalog`, `old_upload_address_outlives_upgrade`, `old_worker_joins_upgraded_cluster`, `new_client_append_replaces_old_source`, `upgrade_fails_a_run_whose_rows_are_the_same`, `upgrade_forgets_updates`, `upgrade_keeps_an_unrecorded_hole`, `upgrade_reorders_a_pending_submit`, `upgraded_table_grows_with_its_old_function` |
+22 scripts start a build of 0.1.0, 0.2.0 or 0.5.0. The runs above had none, so most let this release play the earlier one: nine gave no verdict, two a fault, and eleven a pass that meant nothing.
+They were run again on 35a51669, beside builds of aba2809, 4119fee and 3973e37. **All 22 pass, with and without their controls.**
 
 A wrong guess: the fault script of a table of 500 columns first looked like a regression. Its scratch folder was on a RAM disk, whose files count as the slot's memory, as its error said. On a disk it passes.
 

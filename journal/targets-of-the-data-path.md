@@ -41,3 +41,9 @@ The hundred wait about a second for their submits. Then each of eight slots plan
 - **Tokens.** The join adds 1.05 CPU s to 5 million rows, and DuckDB's adds 1.1 to 1.5. The aim allows 0.33, since our decoder is four times as quick as DuckDB's. The probe is 15% of the samples and the memo's seal 3%. The rest writes two more columns.
 - **Prices.** Reading and indexing them is 27% of the samples, and the control plane 13%. To foresee the size of the matches, a batch's keys are computed twice, which is 5%. Without that, it would still miss.
 - **A model alone** fetches its columns over HTTP and checks them, where the pool reads local files.
+
+## A copy of the logs that is clustered by event
+
+It was weighed on the figures of an earlier trial, with no new measurement, and **not built**. Such a copy made a lone selective model six times cheaper, but twelve realistic models only 16%, and they read more. It takes half as much room again as the logs,
+and pays after about 22 lone reruns. Filters now spare a short-lived contract most bundles, and the workers' caches spare the store most repeated reads, so less is left to gain. To stay exact, the copy would need each row's position, and a merge for windows, ties and Python.
+It is the lever for a lone model of an event that is in every bundle, which still misses its aim.
