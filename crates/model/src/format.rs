@@ -12,7 +12,7 @@ use serde_json::Value;
 use utoipa::ToSchema;
 
 /// The version of everything that a cluster keeps in its store. A node refuses a newer one.
-pub const FORMAT_VERSION: u32 = 8;
+pub const FORMAT_VERSION: u32 = 9;
 
 /// Lists the types that a crate stores. Only they get its `Stored` trait, and a test compares
 /// their [`Layout`] with a snapshot.

@@ -24,7 +24,7 @@ macro_rules! from_each_format {
     };
 }
 
-from_each_format!(format_1: 1, format_2: 2, format_3: 3, format_4: 4, format_5: 5, format_6: 6, format_7: 7);
+from_each_format!(format_1: 1, format_2: 2, format_3: 3, format_4: 4, format_5: 5, format_6: 6, format_7: 7, format_8: 8);
 
 fn upgrade_from(format: u32) {
     let cluster = Cluster::start_in(unpack(&format!("midway-{format}")), "");
