@@ -75,6 +75,7 @@ impl Known {
     async fn pass(&mut self, shared: &Shared, table: &Table) -> Result<Duration> {
         let (id, version) = (table.id, table.version);
         let (mut wanted, mut listing) = (HashSet::new(), Duration::ZERO);
+        let mut has_unverified = false;
         let of_table = table.clone();
         let covered = move |it: &dyn Records| coverage::of(it, &of_table);
         let end = stored::read(&shared.state, covered).await?.blocks.end();
@@ -84,9 +85,11 @@ impl Known {
             let (began, bucket) = (Instant::now(), shared.bucket.name.clone());
             let files = move |it: &dyn Records| read::files_in(it, (id, version), blocks, &bucket);
             let mut files = stored::read(&shared.state, files).await?;
+            has_unverified |= files.iter().any(|it| it.origin.is_unverified);
             files.retain(|it| FileFilter::suits(it) && wanted.insert(FileFilter::key(id, it)));
             listing += began.elapsed();
-            if !files.is_empty() {
+            // An unverified file may have a filter of damaged bytes, which must not outlast its mending.
+            if !files.is_empty() || has_unverified {
                 self.write(shared, table, files).await?;
             }
         }
@@ -95,6 +98,10 @@ impl Known {
             shared.bucket.delete(gone.map(Into::into).collect()).await?;
         }
         self.hopeless.retain(|it| wanted.contains(it));
+        if has_unverified {
+            // Their proof makes no new version.
+            return Ok(RETRY_AFTER.max(listing * REST));
+        }
         self.version = Some(version);
         Ok(listing * REST)
     }

@@ -60,7 +60,7 @@ pub async fn sql(sql: SqlFunction, check: &Check, stores: &Stores) -> Result<Che
     explain.extend(coverage.describe().map(|note| format!("\n{note}")));
     let read_share = share.ok().and_then(Result::ok).unwrap_or(1.0);
     Ok(Checked {
-        reads_clock: rebundle_sql::Select::of(&check.function)?.reads_clock(),
+        reads_clock: function.reads_clock,
         stamps,
         columns,
         splitting: match check.stages.last().map(|it| it.cut) {

@@ -9,7 +9,7 @@ use rebundle_model::BlockRange;
 use rebundle_model::table::SourceFile;
 
 use super::keys::Kind;
-use super::{Directory, PAGE_STARTS, name, seal, to_bytes};
+use super::{DIRECTORY, Directory, PAGE_STARTS, cut_by, name, seal, to_bytes};
 use crate::read::page_starts;
 use crate::types::scan_type;
 use crate::{Error, Footer, Input, Scan, ScanOptions};
@@ -19,15 +19,22 @@ const MAX_KEYS: usize = 1 << 18;
 
 pub struct FilterBuilder {
     name: u128,
+    block_column: String,
     columns: SchemaRef,
     /// For each column, the keys of the open row group, unless they cannot be told.
-    open: Vec<(Kind, Option<HashSet<u32>>)>,
+    open: Vec<(Kind, Option<Keys>)>,
     /// The rows and blocks of the row groups that are left, the open one last.
     left: Vec<(usize, BlockRange)>,
     /// By row group, each leaf's.
     page_starts: HashMap<usize, Vec<(usize, Vec<u32>)>>,
     directory: Vec<Directory>,
     sections: Vec<u32>,
+}
+
+#[derive(Default)]
+struct Keys {
+    distinct: HashSet<u32>,
+    has_other_widths: bool,
 }
 
 impl FilterBuilder {
@@ -46,11 +53,12 @@ impl FilterBuilder {
         let fields = footer.schema().fields().iter().filter(|it| !reversed.contains(it.name()));
         let fields = fields.map(|it| Field::new(it.name(), scan_type(it.data_type()), true));
         let (open, fields): (_, Vec<_>) =
-            fields.filter_map(|it| Some(((Kind::of(&it)?, Some(HashSet::default())), it))).unzip();
+            fields.filter_map(|it| Some(((Kind::of(&it)?, Some(Keys::default())), it))).unzip();
         let groups = footer.metadata().row_groups().iter().enumerate().rev();
         let blocks = |at| footer.group_bounds(at, block_column).unwrap_or(file.blocks);
         let mut builder = Self {
             name: name(file),
+            block_column: block_column.to_owned(),
             columns: Arc::new(Schema::new(fields)),
             open,
             left: groups.map(|(at, it)| (it.num_rows() as usize, blocks(at))).collect(),
@@ -99,9 +107,12 @@ impl FilterBuilder {
                         Some(text) => text.clone().to_binary_view(),
                         None => column.as_binary_view().clone(),
                     };
-                    let add = |value| kind.key(value).map(|key| keys.extend(key));
+                    let add = |value| {
+                        keys.has_other_widths |= Kind::has_other_width(value);
+                        kind.key(value).map(|key| keys.distinct.extend(key))
+                    };
                     values.iter().flatten().try_for_each(add).ok()?;
-                    (keys.len() <= MAX_KEYS).then_some(keys)
+                    (keys.distinct.len() <= MAX_KEYS).then_some(keys)
                 });
             }
             self.close_full_groups();
@@ -112,10 +123,11 @@ impl FilterBuilder {
         while let Some((_, BlockRange { start, end })) = self.left.pop_if(|it| it.0 == 0) {
             let mut section = Vec::new();
             for (kind, keys) in &mut self.open {
-                let Some(keys) = keys.replace(HashSet::default()) else { continue };
-                let mut keys = Vec::from_iter(keys);
+                let Some(keys) = keys.replace(Keys::default()) else { continue };
+                let tag = kind.tag(keys.has_other_widths);
+                let mut keys = Vec::from_iter(keys.distinct);
                 keys.sort_unstable();
-                section.extend([kind.tag, keys.len() as u32].into_iter().chain(keys));
+                section.extend([tag, keys.len() as u32].into_iter().chain(keys));
             }
             for (leaf, words) in self.page_starts.remove(&self.directory.len()).unwrap_or_default()
             {
@@ -133,7 +145,7 @@ impl FilterBuilder {
     /// None if it has missed rows.
     pub fn finish(self) -> Option<Vec<u8>> {
         let mut words = [&[self.directory.len() as u32], self.directory.as_flattened()].concat();
-        words.push(seal(&words, self.name, usize::MAX));
+        words.push(seal(&words, cut_by(self.name, &self.block_column), DIRECTORY));
         words.extend(self.sections);
         self.left.is_empty().then(|| to_bytes(&words))
     }

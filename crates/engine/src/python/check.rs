@@ -103,6 +103,7 @@ pub async fn check(
     };
     let sql = query.as_ref().map(|query| Arc::clone(&query.sql));
     let ties_by_hash = sql.as_ref().map_or(Ok(None), |sql| sql.lock.clone())?.is_some();
+    let reads_clock = sql.as_ref().is_some_and(|it| it.reads_clock);
     let has_order_of_files = sql.as_ref().is_none_or(|it| it.order == Order::OfFiles);
     let declared = description.schema.map(|schema| columns(&schema, check)).transpose()?;
     let reads = match query {
@@ -190,11 +191,6 @@ pub async fn check(
         let cell = |name: &String| row.iter().find(|(its, _)| its == name)?.1.clone();
         columns.iter().map(|column| cell(&column.name)).collect::<Row>()
     };
-    let select = lock
-        .query
-        .as_ref()
-        .map(|it| rebundle_sql::Select::of(&check.function.with_sql(it)))
-        .transpose()?;
     let pins = lock.packages.iter().flat_map(|it| it.pins()).map(String::from);
     let prepared =
         lock.prepared.iter().flatten().map(|(name, version)| format!("{name}=={version}"));
@@ -208,7 +204,7 @@ pub async fn check(
         as_text(&lock)
     });
     Ok(Checked {
-        reads_clock: select.is_some_and(|it| it.calls_clock()),
+        reads_clock,
         stamps: Box::default(),
         preview: found.preview.iter().map(in_order).collect(),
         columns,

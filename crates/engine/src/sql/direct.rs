@@ -84,6 +84,11 @@ impl Direct {
         self.0.last().map(|stage| &stage.schema)
     }
 
+    /// Whether its output has only arrays of its input.
+    pub fn only_picks_columns(&self) -> bool {
+        self.0.iter().all(|stage| stage.cheap.is_empty() && stage.computed == 0)
+    }
+
     pub fn run(self: Arc<Self>, input: Batches) -> Batches {
         (0..self.0.len()).fold(input, |mut input, at| {
             if let Some(rows) = MAX_VALUES.checked_div(self.0[at].computed) {

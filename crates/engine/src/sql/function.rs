@@ -40,6 +40,8 @@ pub struct SqlFunction {
     pub kinds: OutputKinds,
     /// The places of the output columns that only stamp `now()`.
     pub stamps: Vec<usize>,
+    /// As in [`Planned`].
+    pub reads_clock: bool,
     pub splitting: Splitting,
     /// Only a Python function's `SOURCE` is held to that of the files.
     pub order: Order,
@@ -138,8 +140,9 @@ pub struct Planned {
     pub session: SessionState,
     /// Of the sources.
     pub schemas: Vec<SchemaRef>,
-    /// The time may have a say in its rows, or only stamp them.
+    /// The time is an input: it may have a say in the function's rows.
     pub reads_clock: bool,
+    /// It may at least stamp them.
     pub calls_clock: bool,
 }
 
@@ -153,7 +156,12 @@ impl Planned {
     ) -> Result<Self, Problem> {
         let select = Select::of(function)?;
         select.sources()?;
-        let (reads_clock, calls_clock) = (select.reads_clock(), select.calls_clock());
+        let calls_clock = select.calls_clock();
+        let reads_clock = match function.language {
+            Language::Sql => select.reads_clock(),
+            // Python may compute with any column of its `SOURCE`.
+            Language::Python => calls_clock,
+        };
         let mut schemas = Vec::new();
         let mut tables: BTreeMap<_, _> = whole.tables().collect();
         for (index, pin) in sources.iter().enumerate() {
@@ -243,6 +251,7 @@ impl SqlFunction {
             output,
             kinds,
             stamps,
+            reads_clock,
             splitting,
             order,
             lock,

@@ -181,6 +181,10 @@ impl Leaf {
         self.direct.output().expect("it has a step")
     }
 
+    pub fn only_picks_columns(&self) -> bool {
+        self.direct.only_picks_columns()
+    }
+
     /// Its rows, in dense columns and in batches as long as its input's.
     pub fn open(&self, inputs: &[Input]) -> Batches {
         Arc::clone(&self.direct).run(inputs[self.input].select(&self.read).open())

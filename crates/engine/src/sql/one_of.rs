@@ -2,7 +2,8 @@
 //! file's [filter](rebundle_columnar::FileFilter). A wording that it does not know only has the file read.
 //!
 //! A filter has a column of text only where all of that is plain hex. So no respelling makes two of its
-//! values equal, unless they are the same bytes, or an address and its word.
+//! values equal, unless they are the same bytes, or an address and its word. Of a binary column, that holds
+//! only in the row groups that the filter knows to have no other widths.
 
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::ScalarValue;
@@ -38,7 +39,12 @@ fn sought(test: &Expr) -> Option<Sought> {
             let each = split_binary(test, Operator::Or).into_iter().map(sought);
             each.reduce(|a, b| {
                 let ((part, a), (other, b)) = (a?, b?);
-                (part == other).then(|| (part, [a, b].concat()))
+                let both = match (part, other) {
+                    _ if part == other => part,
+                    (Part::Selector, _) | (_, Part::Selector) => return None,
+                    _ => Part::Respelt,
+                };
+                Some((both, [a, b].concat()))
             })?
         }
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) => {
@@ -72,7 +78,7 @@ fn equal(value: &Expr, constants: &[Expr]) -> Option<Sought> {
     };
     // A short constant also stands for that number in a word, which no selector is equal to.
     let may_match =
-        |it: &&Expr| part == Part::Whole || binary(it).is_none_or(|it| it.len() <= SELECTOR);
+        |it: &&Expr| part != Part::Selector || binary(it).is_none_or(|it| it.len() <= SELECTOR);
     Some((part, constants.iter().filter(may_match).map(bytes).collect::<Option<_>>()?))
 }
 
@@ -94,7 +100,9 @@ fn part(value: &Expr) -> Option<Part> {
         Expr::Column(_) => Some(Part::Whole),
         Expr::Cast(cast) if changes_only_layout(cast) => part(&cast.expr),
         _ => match call(value)? {
-            (CANONICAL_HEX | "parse_hex" | "lower" | "hex", [inner]) => part(inner),
+            (CANONICAL_HEX | "parse_hex" | "lower" | "hex", [inner]) => {
+                part(inner).map(|it| if it == Part::Whole { Part::Respelt } else { it })
+            }
             ("selector_of", [of]) => selector(of),
             ("substr_bytes", [of, start, count]) if is(start, 1) && is(count, SELECTOR) => {
                 selector(of)

@@ -3,6 +3,7 @@
 //! A file's [filter](FileFilter) may show that. Failing that, functions that found nothing in their last
 //! task have the columns that they test read first. Anything that goes wrong here only has the bundle read.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -11,8 +12,9 @@ use arrow::datatypes::Schema;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use rebundle_columnar::{FileFilter, Filters};
+use rebundle_model::TableId;
 use rebundle_model::schema::Columns;
-use rebundle_model::table::SourceFile;
+use rebundle_model::table::{SourceFile, TablePin};
 use tokio::time::timeout;
 
 use super::routes::Reads;
@@ -26,24 +28,30 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const FILTERS_AT_ONCE: usize = 16;
 
 type Runs = [(usize, Arc<Loaded>)];
+/// Two imports may read one file in different ways, so each has its own.
+pub type TableFilters = HashMap<TableId, Filters>;
 
 impl Runner {
     /// Gives the filters, by which the other jobs' scans skip row groups.
-    pub(super) async fn end_by_filters(&self, lease: &LeasedTask, runs: &Runs) -> Filters {
+    pub(super) async fn end_by_filters(&self, lease: &LeasedTask, runs: &Runs) -> TableFilters {
         let started = Instant::now();
         let filters = timeout(PATIENCE, self.filters(lease, runs)).await.ok().flatten();
         let filters = filters.unwrap_or_default();
-        lease.count_read(filters.bytes());
+        let bytes = filters.values().map(Filters::bytes).sum();
+        lease.count_read(bytes);
         let _cork = lease.cork();
-        for (at, run) in runs.iter().filter(|_| filters.bytes() > 0) {
+        for (at, run) in live(lease, runs).filter(|_| bytes > 0) {
             let places = lease.task.inputs_of(&run.plan);
+            let of = |source: usize| filters.get(&run.plan.sources[source].id);
             let has_rows = |input: usize| {
                 let Route { source, pushdown, .. } = &run.function.routes()[input];
-                let may_pass = |file| filters.may_pass(file, &pushdown.predicates);
+                let may_pass =
+                    |file| of(*source).is_none_or(|it| it.may_pass(file, &pushdown.predicates));
                 lease.task.inputs[places[*source]].iter().any(may_pass)
             };
             let may_hold = |source: usize, list: &_| {
-                lease.task.inputs[places[source]].iter().any(|file| filters.may_hold(file, list))
+                let may_hold = |file| of(source).is_none_or(|it| it.may_hold(file, list));
+                lease.task.inputs[places[source]].iter().any(may_hold)
             };
             let lacks_all = |it: &Listed| !it.may_give_rows(may_hold);
             if !run.function.may_give_rows(&has_rows)
@@ -56,7 +64,7 @@ impl Runner {
         filters
     }
 
-    async fn filters(&self, lease: &LeasedTask, runs: &Runs) -> Option<Filters> {
+    async fn filters(&self, lease: &LeasedTask, runs: &Runs) -> Option<TableFilters> {
         let mut files = Vec::new();
         for (_, run) in live(lease, runs) {
             let (places, is_part) = (lease.task.inputs_of(&run.plan), !is_whole(lease, run));
@@ -69,29 +77,30 @@ impl Runner {
                     seeks && FileFilter::suits(it) || is_part && FileFilter::helps_to_split(it)
                 };
                 if matches!(pin.columns, Columns::Imported(_)) {
-                    files.extend(own.iter().filter(helps).map(|it| (pin.id, it)));
+                    files.extend(own.iter().filter(helps).map(|it| (pin, it)));
                 }
             }
         }
-        let files =
-            files.into_iter().unique_by(|it| (it.0, &it.1.key)).map(|it| (it.0, it.1.clone()));
+        let files = files.into_iter().unique_by(|(pin, file)| (pin.id, &file.key));
+        let files = files.map(|(pin, file)| (pin.clone(), file.clone()));
         let files = Some(files.collect_vec()).filter(|it| !it.is_empty())?;
         let (store, blocks) = (self.stores.data().ok()?, lease.task.bundle.blocks());
-        let read = |(table, file)| {
+        let read = |(pin, file): (TablePin, SourceFile)| {
             let store = Arc::clone(&store);
-            self.stores
-                .io
-                .spawn(async move { FileFilter::read(&*store, table, &file, blocks).await })
+            self.stores.io.spawn(async move {
+                Some((pin.id, FileFilter::read(&*store, &pin, &file, blocks).await?))
+            })
         };
         let reads = stream::iter(files).map(read).buffer_unordered(FILTERS_AT_ONCE);
-        Some(reads.filter_map(async |it| it.ok()?).collect::<Vec<_>>().await.into())
+        let found: Vec<_> = reads.filter_map(async |it| it.ok()?).collect().await;
+        Some(found.into_iter().into_group_map().into_iter().map(|it| (it.0, it.1.into())).collect())
     }
 
     pub(super) async fn end_by_tests(
         &self,
         lease: &Arc<LeasedTask>,
         runs: &Runs,
-        filters: &Filters,
+        filters: &TableFilters,
     ) -> Option<()> {
         let (runs, started) = (live(lease, runs).collect_vec(), Instant::now());
         let loaded = runs.iter().map(|(_, run)| &**run).collect_vec();
@@ -102,8 +111,9 @@ impl Runner {
         if !is_whole(lease, loaded.first()?) || !loaded.iter().all(may_be_idle) {
             return None;
         }
-        let reads =
+        let mut reads =
             Reads::plan(&self.stores, &lease.task, &loaded, false, self.budget.scan()).ok()?;
+        reads.skip_by(filters);
         let routes = reads.sources.iter().flat_map(|it| &it.options.routes);
         // Unknown, until its source has been read or a row has been seen.
         let mut has_rows = routes.map(|it| it.predicates.is_empty().then_some(true)).collect_vec();
@@ -122,7 +132,6 @@ impl Runner {
             let scan = source.scan(lease.task.bundle.blocks(), |options| {
                 options.routes.retain(|it| !it.predicates.is_empty());
                 options.routes.iter_mut().for_each(|it| it.schema = Arc::new(Schema::empty()));
-                options.filters = filters.clone();
             });
             let mut reader = Reader::new(scan, lease);
             while let Some(read) = reader.next_until(u64::MAX).await.ok()? {

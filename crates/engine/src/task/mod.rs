@@ -37,13 +37,14 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::join_all;
 use itertools::Itertools;
-use rebundle_columnar::{Filters, Io, Limits};
+use rebundle_columnar::{Io, Limits};
 use rebundle_model::plan::{Language, Splitting};
 use rebundle_model::slot_link::SlotSetup;
 use rebundle_model::worker_link::Ending;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::TaskTracker;
 
+use self::absent::TableFilters;
 pub use self::calls::light_slices;
 use self::consumer::Consumer;
 pub use self::consumer::{Loaded, ending};
@@ -133,8 +134,9 @@ impl Runner {
     pub async fn prepare(
         &self,
         lease: Arc<LeasedTask>,
-        runs: Vec<(usize, Arc<Loaded>)>,
+        mut runs: Vec<(usize, Arc<Loaded>)>,
     ) -> Option<Prepared> {
+        routes::dismiss_other_readings(&lease, &mut runs);
         join_all(runs.iter().map(|(at, run)| self.spare(&lease, *at, run))).await;
         let filters = self.end_by_filters(&lease, &runs).await;
         if lease.stop.is_cancelled() {
@@ -159,7 +161,7 @@ impl Runner {
         &self,
         lease: Arc<LeasedTask>,
         mut runs: Vec<(usize, Arc<Loaded>)>,
-        filters: &Filters,
+        filters: &TableFilters,
         credit: Option<OwnedSemaphorePermit>,
     ) -> Option<Prepared> {
         runs.retain(|(at, _)| !lease.ended(*at).is_cancelled());
@@ -194,9 +196,8 @@ impl Runner {
             limits.total += extra;
             fills_slot = self.budget.is_filled(input_bytes(&lease), runs.len());
         }
-        for Source { options, .. } in &mut reads.sources {
-            (options.read_ahead, options.filters) = (limits.read_ahead, filters.clone());
-        }
+        reads.skip_by(filters);
+        reads.sources.iter_mut().for_each(|it| it.options.read_ahead = limits.read_ahead);
         let (io, share) = (self.stores.io.clone(), writers / runs.len());
         let (output, writers) =
             (Output { store, io, memory, share }, (share < memory).then_some(writers));

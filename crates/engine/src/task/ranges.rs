@@ -25,7 +25,7 @@ use object_store::ObjectStore;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleId, layout};
 use tokio::task::JoinHandle;
 
-use super::stage::Pass;
+use super::stage::{LoadedStage, Pass};
 use super::stage_inputs::StageInputs;
 use crate::Fault;
 use crate::batches::visible_bytes;
@@ -58,12 +58,12 @@ pub struct Ranges<'a> {
 impl<'a> Ranges<'a> {
     /// None if nothing of this task could be kept.
     pub fn of(inputs: &'a StageInputs<'a>, store: Arc<dyn ObjectStore>) -> Option<Self> {
-        let (run, places) = (&inputs.stage.run, inputs.task.places);
-        if !inputs.stage.function.may_be_kept || run.plan.is_diff {
+        let (LoadedStage { run, function, .. }, places) = (inputs.stage, inputs.task.places);
+        if !function.may_be_kept || run.plan.is_diff {
             return None;
         }
         let whole = run.plan.whole.iter().map(|it| &it.files).collect_vec();
-        let recipe = fingerprint(&(run.recipe, inputs.task.stage, whole));
+        let recipe = fingerprint(&(run.recipe, inputs.task.stage, whole, function.timed_plan));
         let ranges = Self { inputs, store, recipe, puts: VecDeque::new(), only_keeps: false };
         // A long file is read for each range that it reaches.
         let (once, apart) =

@@ -1,16 +1,18 @@
 //! Merges the routes of a task's functions, so that each source is read once for them all.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{FieldRef, Fields, Schema};
 use itertools::Itertools;
 use rebundle_columnar::{Prune, ScanOptions, little_endian_columns};
-use rebundle_model::Problem;
 use rebundle_model::table::SourceFile;
-use rebundle_model::worker_link::Task;
+use rebundle_model::worker_link::{Ending, Task};
+use rebundle_model::{Problem, TableId};
 
-use super::Loaded;
+use super::absent::TableFilters;
 use super::source::{Source, Stores};
+use super::{LeasedTask, Loaded};
 use crate::Route;
 
 /// Even a source of a few bytes needs room for its pages.
@@ -19,6 +21,8 @@ const MIN_SCAN_BYTES: usize = 4 << 20;
 /// What a task reads. Its routes are numbered source by source.
 pub struct Reads {
     pub sources: Vec<Source>,
+    /// One for each source.
+    tables: Vec<TableId>,
     /// For each source, how many inputs of functions it feeds.
     pub uses: Vec<usize>,
     /// For each run, the task's route for each input of its function.
@@ -57,7 +61,8 @@ impl Reads {
         let spare = (memory - least * read.len()) as f64;
 
         let inputs = runs.iter().map(|run| vec![0; run.function.routes().len()]).collect();
-        let (mut reads, mut numbered) = (Self { sources: Vec::new(), uses: Vec::new(), inputs }, 0);
+        let (sources, tables, uses) = Default::default();
+        let (mut reads, mut numbered) = (Self { sources, tables, uses, inputs }, 0);
         for (files, wants) in read {
             let (run, index) = (runs[wants[0].run], wants[0].route.source);
             let (pin, all) = (&run.plan.sources[index], run.schemas[index].fields());
@@ -83,9 +88,16 @@ impl Reads {
             options.batch_rows = runs.iter().map(|it| it.function.batch_rows()).min().unwrap_or(1);
             options.prune = prune_for_all(&wants);
             reads.sources.push(Source::new(stores, files, &pin.block_column, options)?);
+            reads.tables.push(pin.id);
             reads.uses.push(wants.len());
         }
         Ok(reads)
+    }
+
+    pub fn skip_by(&mut self, filters: &TableFilters) {
+        for (source, table) in self.sources.iter_mut().zip(&self.tables) {
+            source.options.filters = filters.get(table).cloned().unwrap_or_default();
+        }
     }
 
     /// The scans share it as they share their other memory.
@@ -94,6 +106,21 @@ impl Reads {
         for Source { options, .. } in &mut self.sources {
             options.fetch_memory = (bytes as f64 * options.memory as f64 / all as f64) as usize;
         }
+    }
+}
+
+/// Two versions of a table may read the same files differently, as after an import with other options. A scan
+/// reads them in one way, so the runs of the other versions go on without it.
+pub fn dismiss_other_readings(lease: &LeasedTask, runs: &mut Vec<(usize, Arc<Loaded>)>) {
+    let (all, mut readings) = (runs.clone(), HashMap::new());
+    let mut agreements = all.iter().map(|(_, run)| {
+        run.plan.sources.iter().all(|pin| {
+            let first = *readings.entry(pin.id).or_insert(pin);
+            (&first.columns, &first.block_column) == (&pin.columns, &pin.block_column)
+        })
+    });
+    for (at, _) in runs.extract_if(.., |_| agreements.next() == Some(false)) {
+        lease.end(at, Ending::Unshared);
     }
 }
 

@@ -3,13 +3,17 @@
 use std::slice::from_ref;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, RecordBatch, StringArray};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, FixedSizeBinaryArray, Int64Array, RecordBatch,
+    StringArray,
+};
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
 use rebundle_columnar::{FileFilter, FilterBuilder, Footer, Input, chunk_crcs};
-use rebundle_model::Span;
+use rebundle_model::schema::{Columns, LITTLE_ENDIAN};
 use rebundle_model::table::SourceFile;
 use rebundle_model::worker_link::Ending;
+use rebundle_model::{Span, TableId};
 
 use crate::data::{Shape, logs};
 use crate::harness::{Attempt, Run, Slot, Table, World};
@@ -167,6 +171,104 @@ fn no_other_spelling_and_no_other_test_loses_a_row() {
             assert!(rows == right, "{text}");
         }
     }
+}
+
+/// The `events` of bytes, with this column in the place of any of its name.
+fn events_with(name: &str, column: ArrayRef) -> RecordBatch {
+    let all = events(None);
+    let names = all.schema_ref().fields().iter().map(|it| it.name().as_str());
+    let others = names.filter(|it| *it != name).map(|it| (it, all[it].clone()));
+    RecordBatch::try_from_iter(others.chain([(name, column)])).unwrap()
+}
+
+#[test]
+fn the_hex_of_an_address_of_another_width_is_found() {
+    let world = World::new();
+    let mut slot = world.slot();
+    let short = address(7)[..19].to_vec();
+    let long = [&[0x41], &address(7)[..]].concat();
+    for (rare, sought) in [(&short, [&[0], &short[..]].concat()), (&long, long.clone())] {
+        let values = (0..ROWS).map(|row| if row == RARE { rare.clone() } else { address(1) });
+        let rows = events_with("address", Arc::new(BinaryArray::from_iter_values(values)));
+        let logs = world.table("logs", &[rows], GROUP_ROWS);
+        put_filter(&world, &logs, |_| {});
+        let word = format!("0x{:0>64}", &hex(&sought)[2..]);
+        for text in [hex(&sought), word].iter().filter(|it| it.len() != 44) {
+            let text = select(&format!("hex(address) = '{text}'"), 7);
+            assert_eq!(answer(&world, &mut slot, &text, &[&logs]).0.len(), 1, "{text}");
+        }
+    }
+}
+
+/// The same files in a table whose `topic0` is stored backwards, and then the one that has their filter.
+fn reversed_and_as_stored(world: &World) -> [Table; 2] {
+    let backwards = |row| event(if row == RARE { 7 } else { 1 }).into_iter().rev().collect_vec();
+    let topics = FixedSizeBinaryArray::try_from_iter((0..ROWS).map(backwards)).unwrap();
+    let stored = world.table("logs", &[events_with("topic0", Arc::new(topics))], GROUP_ROWS);
+    put_filter(world, &stored, |_| {});
+    let mut reversed = stored.clone();
+    let Columns::Imported(columns) = &mut reversed.pin.columns else { unreachable!() };
+    columns.iter_mut().find(|it| it.name == "topic0").unwrap().ty = LITTLE_ENDIAN.into();
+    [reversed, stored]
+}
+
+#[test]
+fn a_filter_says_nothing_of_a_column_that_is_now_read_backwards() {
+    let world = World::new();
+    let ([mut reversed, stored], mut slot) = (reversed_and_as_stored(&world), world.slot());
+    let text = select("topic0 = $E", 7);
+    assert_eq!(answer(&world, &mut slot, &text, &[&stored]).0.len(), 0);
+    assert_eq!(answer(&world, &mut slot, &text, &[&reversed]).0.len(), 1);
+
+    // Nor does that of another import of the file.
+    (reversed.pin.name, reversed.pin.id) =
+        ("others".parse().unwrap(), TableId(uuid::Uuid::new_v4()));
+    let both = format!("{text} UNION ALL {}", text.replace("logs", "others"));
+    assert_eq!(answer(&world, &mut slot, &both, &[&stored, &reversed]).0.len(), 1);
+}
+
+#[test]
+fn runs_that_read_the_same_files_in_two_ways_share_no_scan() {
+    let world = World::new();
+    let (tables, mut slot) = (reversed_and_as_stored(&world), world.slot());
+    let runs = tables.each_ref().map(|it| slot.submit(&select("topic0 = $E", 7), &[it]));
+    let task = slot.start(&runs.each_ref(), runs[0].all());
+    let shared = slot.follow(&task, |_, _| {});
+    let found = shared.iter().map(|it| (it.row_count(), it.ending.clone())).collect_vec();
+    assert_eq!(found, [(1, Ending::Finished), (0, Ending::Unshared)]);
+}
+
+#[test]
+fn a_filter_that_was_cut_by_another_block_column_loses_no_row() {
+    let world = World::new();
+    // By this column, only the first row group is in the bundle.
+    let heights = Int64Array::from_iter_values((0..ROWS as i64).map(|row| 1000 + row));
+    let logs = world.table("logs", &[events_with("height", Arc::new(heights))], GROUP_ROWS);
+    let input = Input { store: world.store.clone(), file: logs.files[0].clone() };
+    world.runtime.block_on(async {
+        let filter = FilterBuilder::read(input, "height", &[]).await.unwrap();
+        world.store.put(&filter_key(&logs), filter.into()).await.unwrap();
+    });
+    let text = select("address = $A", 7);
+    assert_eq!(answer(&world, &mut world.slot(), &text, &[&logs]).0.len(), 1);
+}
+
+#[test]
+fn an_unverified_file_is_refused_whatever_its_filter_says() {
+    let world = World::new();
+    let logs = world.table("logs", &[events(None)], GROUP_ROWS);
+    put_filter(&world, &logs, |_| {});
+    let mut slot = world.slot();
+    let mut run = slot.submit(&select("address = $A", 8), &[&logs]);
+    let file = &mut run.inputs[0][0];
+    (file.origin.is_unverified, file.origin.needs_proof) = (true, Some(logs.pin.name.into()));
+    let damage = async {
+        let path = file.key.as_str().into();
+        world.store.put(&path, vec![0; file.bytes as usize].into()).await.unwrap();
+    };
+    world.runtime.block_on(damage);
+    let ending = slot.attempt(&run, run.all()).ending;
+    assert!(matches!(ending, Ending::Failed(_)), "{ending:?}");
 }
 
 #[test]

@@ -2,12 +2,13 @@
 
 use itertools::Itertools;
 use rebundle_model::slot_link::{FromSlot, ToSlot};
+use rebundle_model::table::WholeInput;
 use rebundle_model::worker_link::Ending;
-use rebundle_model::{AttemptId, BUNDLE_BLOCKS, Span};
+use rebundle_model::{AttemptId, BUNDLE_BLOCKS, Span, UnixMillis};
 
 use crate::control::HOT;
 use crate::data::{Shape, logs};
-use crate::harness::{Attempt, World};
+use crate::harness::{Attempt, SUBMITTED_AT, World, sql};
 
 #[test]
 fn members_get_what_they_would_alone_from_one_read_and_fail_alone() {
@@ -202,4 +203,26 @@ fn revoking_one_member_leaves_the_others_running() {
     });
     assert_eq!(attempts[0].ending, Ending::Released);
     assert_eq!((&attempts[1].ending, attempts[1].row_count()), (&Ending::Finished, 1000));
+}
+
+#[test]
+fn each_run_has_the_calendar_of_its_own_time() {
+    let world = World::new();
+    let [logs, mut tokens] = [("logs", 100), ("tokens", 1)]
+        .map(|(name, rows)| world.table(name, &[logs(&Shape { rows, ..Shape::default() })], 100));
+    tokens.pin.block_column.clear();
+    let mut slot = world.slot();
+    let text = format!(
+        "SELECT l.block_number, l.id FROM logs l JOIN (
+             SELECT t.id + second AS id FROM tokens t, range(0, to_unixtime(now()) - {}) s(second)
+         ) calendar USING (id)",
+        SUBMITTED_AT.0 / 1000
+    );
+    for seconds in [10, 30] {
+        let mut run = slot.submit("SELECT block_number, id FROM logs", &[&logs]);
+        run.plan.function = sql(&text);
+        run.plan.whole = vec![WholeInput { pin: tokens.pin.clone(), files: tokens.files.clone() }];
+        run.plan.submitted_at = UnixMillis(SUBMITTED_AT.0 + 1000 * seconds);
+        assert_eq!(slot.complete(&run, run.all()).row_count(), seconds);
+    }
 }

@@ -4,7 +4,7 @@ use std::ops::ControlFlow::Continue;
 
 use datafusion::functions_aggregate::all_default_aggregate_functions;
 use datafusion::sql::sqlparser::ast::{
-    Expr, SelectItem, SetExpr, SetOperator, SetQuantifier, Statement, Visit,
+    Expr, Query, SelectItem, SetExpr, SetOperator, SetQuantifier, Statement, Visit,
 };
 
 use super::Select;
@@ -16,12 +16,19 @@ impl Select {
     /// Whether it does more with `now()` and the like than stamp its output.
     pub fn reads_clock(&self) -> bool {
         let Statement::Query(query) = &self.query else { unreachable!("only queries are parsed") };
-        count(&self.query, is_clock) > self.stamps(&query.body)
+        count(&self.query, is_clock) > self.stamps_of(query)
     }
 
     /// Whether it calls them at all. That decides for a query whose output is another function's input.
     pub fn calls_clock(&self) -> bool {
         count(&self.query, is_clock) > 0
+    }
+
+    fn stamps_of(&self, query: &Query) -> usize {
+        let is_limited = query.limit_clause.is_some() || query.fetch.is_some();
+        // One arm's stamp may be sorted among the times of another.
+        let may_choose_rows = is_limited && !matches!(*query.body, SetExpr::Select(_));
+        if may_choose_rows && query.order_by.is_some() { 0 } else { self.stamps(&query.body) }
     }
 
     /// The calls in outputs that depend on no row, and that nothing refers to.
@@ -37,7 +44,7 @@ impl Select {
         };
         match body {
             SetExpr::Select(select) => select.projection.iter().map(in_item).sum(),
-            SetExpr::Query(query) => self.stamps(&query.body),
+            SetExpr::Query(query) => self.stamps_of(query),
             SetExpr::SetOperation {
                 op: SetOperator::Union,
                 set_quantifier: SetQuantifier::All,
@@ -100,6 +107,7 @@ mod tests {
             (true, "select a, COUNT(*) / to_unixtime(now()) as rate from t group by a"),
             (true, "select row_number() over () < to_unixtime(now()) as is_due from t"),
             (true, "select day from t except select today()"),
+            (true, "select a, due from t union all select a, now() from u order by 2 limit 9"),
         ] {
             assert_eq!(Select::parse(sql).unwrap().reads_clock(), reads_it, "{sql}");
         }

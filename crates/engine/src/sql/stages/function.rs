@@ -1,6 +1,7 @@
 //! Checks a function's stages, and makes one of them ready to be called.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -16,6 +17,7 @@ use rebundle_model::plan::Splitting;
 use rebundle_model::stages::{Cut, Stage};
 use rebundle_model::table::TablePin;
 use rebundle_sql::{any_node, problem};
+use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use super::exchange::sent_schema;
 use super::guards::has_guard;
@@ -46,8 +48,10 @@ pub struct StageFunction {
     pub splitting: Splitting,
     /// Only the task that has bucket 0 runs it.
     pub is_single: bool,
-    /// It sends on rows that follow from its tables alone, range by range.
+    /// It sends on rows that follow from its tables and its plan alone, range by range.
     pub may_be_kept: bool,
+    /// Stands for that plan, if the time of the submit may be a constant in it.
+    pub timed_plan: Option<u64>,
     /// Its rows go to the jobs of their own bundles, and nowhere else.
     pub is_for_jobs: bool,
     merge: Option<Executor>,
@@ -125,7 +129,7 @@ impl<'a> Staged<'a> {
             && stage.cut == Cut::Blocks
             && given == 0
             && !self.planned.reads_clock
-            // A stamp is added after any total.
+            // Most stamps are added after a total or a summary.
             && (!self.planned.calls_clock || self.merges.contains_key(&at) || stage.summarises)
             && !any_node(plan, is_unsteady);
         let mut merge = None;
@@ -142,6 +146,7 @@ impl<'a> Staged<'a> {
             splitting,
             is_single: *is_single,
             may_be_kept,
+            timed_plan: self.planned.calls_clock.then(|| Xxh3DefaultBuilder.hash_one(plan)),
             is_for_jobs: *is_for_jobs,
             merge,
             received,

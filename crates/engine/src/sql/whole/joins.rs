@@ -188,8 +188,11 @@ impl LookupJoin {
             is_distinct: self.as_of.is_some() || values.is_none() && self.filter.is_none(),
         };
         let side = Arc::new(Side::build(&shape, sides).await?);
+        let all = values.is_some() && !side.is_unique();
         if let Some(witness) = &sides.witness {
             witness.add_side(&side);
+            // The planner drops a probe that has one match at most, if nothing reads that.
+            witness.fix(&all);
             // The planner may make such a probe once, outside any call.
             if !own.iter().any(Expr::any_column_refs) {
                 witness.fix(&side.digest_of_all()?);
@@ -197,7 +200,6 @@ impl LookupJoin {
         }
         let condition =
             self.filter.as_ref().map(|it| self.condition(it, ours, &columns, &side, sides));
-        let all = values.is_some() && !side.is_unique();
         Ok((probe::matches(&side, own, condition.transpose()?, all), all))
     }
 

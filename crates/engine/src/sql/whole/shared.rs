@@ -4,10 +4,13 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
+use arrow::datatypes::DataType;
+use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rebundle_model::connection::StoreAccess;
+use rebundle_sql::any_node;
 
 use super::indexed::MAX_INDEX_BYTES;
 use super::part::Part;
@@ -43,8 +46,22 @@ pub struct Registry<K, V>(Mutex<Vec<(K, Weak<V>)>>);
 #[derive(Clone, PartialEq)]
 pub struct Identity {
     steps: Vec<Step>,
-    tables: Vec<u128>,
-    terms: (usize, Option<Operator>, bool, bool),
+    /// Plans compare their scans by name alone.
+    scans: Vec<Scanned>,
+    /// Constants of different types may be equal, as times in two zones are.
+    types: Vec<DataType>,
+    keys: usize,
+    as_of: Option<Operator>,
+    is_distinct: bool,
+    nulls_match: bool,
+}
+
+#[derive(Clone, PartialEq)]
+enum Scanned {
+    /// Its fingerprint.
+    Table(u128),
+    /// All that its provider holds, such as the bounds of a series.
+    Other(String),
 }
 
 #[derive(Clone, PartialEq)]
@@ -144,12 +161,24 @@ impl Identity {
             }
             other => Step::Other(other.clone()),
         });
-        let tables = WholeTable::all_in(&plan).iter().map(|it| it.version.fingerprint).collect();
-        let op = shape.as_of.as_ref().map(|it| it.0);
+        let mut scans = Vec::new();
+        any_node(&plan, |node| {
+            if let LogicalPlan::TableScan(scan) = node {
+                scans.push(match WholeTable::of(node) {
+                    Some(table) => Scanned::Table(table.version.fingerprint),
+                    None => Scanned::Other(format!("{:?}", source_as_provider(&scan.source))),
+                });
+            }
+            false
+        });
         Ok(Self {
             steps,
-            tables,
-            terms: (shape.keys.len(), op, shape.is_distinct, shape.nulls_match),
+            scans,
+            types: plan.schema().fields().iter().map(|it| it.data_type().clone()).collect(),
+            keys: shape.keys.len(),
+            as_of: shape.as_of.as_ref().map(|it| it.0),
+            is_distinct: shape.is_distinct,
+            nulls_match: shape.nulls_match,
         })
     }
 }

@@ -2,6 +2,7 @@
 
 use arrow::array::{ArrayRef, Int64Array};
 use futures::TryStreamExt;
+use rebundle_model::UnixMillis;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::*;
@@ -112,5 +113,23 @@ fn rows_are_kept_only_if_they_are_few_and_follow_from_their_input() {
         let plan = chain.submit(&text);
         let (_, checksum) = chain.refresh(&plan);
         assert_eq!(chain.refresh(&plan), (read, checksum), "{text}");
+    }
+}
+
+#[test]
+fn a_later_run_finds_no_range_that_holds_an_earlier_time() {
+    let mut chain = Chain::of_bundles();
+    for (text, read) in [
+        ("SELECT count(*) c, now() AS made FROM logs", 0),
+        ("SELECT now() AS made, count(*) c FROM logs GROUP BY 1", 18),
+        ("SELECT DISTINCT n % 5 AS k, current_date AS made FROM logs", 18),
+        ("SELECT DISTINCT ON (n % 5) n, now() AS made FROM logs ORDER BY n % 5, n", 18),
+    ] {
+        let plan = chain.submit(text);
+        let (run, submitted_at) = ("earlier".to_owned() + &plan.run.to_string(), UnixMillis(0));
+        let earlier = RunPlan { run: run.parse().unwrap(), submitted_at, ..plan.clone() };
+        chain.slot.send(ToSlot::Plan(Arc::new(earlier.clone())));
+        chain.run(&earlier);
+        assert_eq!(chain.refresh(&plan).0, read, "{text}");
     }
 }

@@ -180,3 +180,34 @@ fn a_bundle_is_computed_if_all_rows_count_or_its_input_or_memo_is_not_as_it_was(
     );
     assert_eq!(refresh(&cluster, &functions[5..]), "units 3");
 }
+
+#[test]
+fn a_join_that_gives_no_column_is_computed_again_once_its_keys_repeat() {
+    let cluster = Cluster::start("--workers 1 --slots 1");
+    swaps(&cluster, 0, 3000, "");
+    tokens(&cluster, "(0, 18), (1, 6)", "");
+    let rest = ", token as n from (select * from swaps left join tokens using (token)) s";
+    run(&cluster, &[("unused", rest)]);
+    tokens(&cluster, "(2, 9)", "--append");
+    assert_eq!(refresh(&cluster, &[("unused", rest)]), "");
+    tokens(&cluster, "(0, 9)", "--append");
+    assert_eq!(refresh(&cluster, &[("unused", rest)]), "unused 3");
+    assert_eq!(cluster.numbers("unused").len(), 3600);
+}
+
+#[test]
+fn the_time_in_a_source_is_an_input_and_a_stamp_in_sql_is_none() {
+    let cluster = Cluster::start(&format!("--workers 1 --slots 1 --python {}", python()));
+    swaps(&cluster, 0, 3000, "");
+    tokens(&cluster, "(0, 18), (1, 6)", "");
+    let stamped = format!(", now() as made{TOKENS}");
+    run(&cluster, &[("stamped", &stamped)]);
+    let source = sql(&stamped);
+    cluster.write("f.py", format!("SOURCE = {source:?}\ndef transform(batch): return batch"));
+    cluster.ok("run f.py --into aged");
+    swaps(&cluster, 3000, 4000, "--append");
+    tokens(&cluster, "(50, 9)", "--append");
+    assert_eq!(super::computed(&cluster, "refresh swaps --downstream"), "aged 4, stamped 1");
+    let times = cluster.ok("query --csv 'select count(distinct made) as n from aged'").stdout;
+    assert_eq!(times, "n\n1\n");
+}

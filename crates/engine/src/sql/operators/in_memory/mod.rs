@@ -32,6 +32,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rebundle_abi::dense::cast_layout;
+use rebundle_columnar::{Scale, weight};
 use rebundle_kernels::keys::{KeyTable, ROW_BYTES};
 use rebundle_sql::{any_node, canonical_keys};
 
@@ -97,7 +98,9 @@ struct Step {
 
 struct Charged {
     keys: KeyTable,
-    _memory: MemoryReservation,
+    /// While they are held, no other arrays can come to lie at their addresses.
+    _columns: Vec<ArrayRef>,
+    memory: MemoryReservation,
 }
 
 impl InMemory {
@@ -242,13 +245,12 @@ impl Step {
     fn number(&self, keys: &[ArrayRef]) -> Result<Charged> {
         let memory = self.memory.new_empty();
         memory.try_grow(keys[0].len() * ROW_BYTES)?;
-        Ok(Charged { keys: KeyTable::new(keys)?, _memory: memory })
+        Ok(Charged { keys: KeyTable::new(keys)?, _columns: keys.to_vec(), memory })
     }
 
     /// The table of a join's held `side`. All runs of the step share it, if its keys are a route's own columns.
     fn table(&self, side: &Node, keys: &[ArrayRef]) -> Result<Arc<Charged>> {
         let Kind::Leaf(leaf) = &*side.kind else { return self.number(keys).map(Arc::new) };
-        // The table keeps its keys, so no other array can come to lie at their addresses.
         let place = |key: &ArrayRef| {
             let data = key.to_data();
             let nulls = data.nulls().map(|it| (it.buffer().as_ptr(), it.offset()));
@@ -260,6 +262,10 @@ impl Step {
             return Ok(table);
         }
         let table = Arc::new(self.number(keys)?);
+        if !leaf.only_picks_columns() {
+            // They outlast the side's rows, and are not the route's.
+            table.memory.try_grow(weight(keys, 0..keys[0].len(), Scale::Memory))?;
+        }
         self.cache.insert(leaf.input, &name, Arc::clone(&table));
         Ok(table)
     }

@@ -181,3 +181,17 @@ async fn a_join_leaves_its_left_columns_in_place_and_runs_share_its_table() {
     }
     assert_eq!(tables_held, [90 * ROW_BYTES, 0]);
 }
+
+#[tokio::test]
+async fn joins_by_other_conditions_share_no_table() {
+    let tables = [table(1, 5000), table(2, 5000)];
+    let shared = call(&tables, false);
+    for least in 0..20 {
+        let sql = format!(
+            "SELECT a.id FROM a JOIN b ON {BY_BLOCK} AND a.id = b.id AND (a.n > 1) = (b.id > {least}00)"
+        );
+        let operators = compile(&sql, 64 << 20).await;
+        let ours = shown(&[in_memory(&operators, &shared).await.unwrap().batch]);
+        assert!(ours == shown(&executed(&operators, call(&tables, true)).await), "{sql}");
+    }
+}
