@@ -87,7 +87,7 @@ fn lacks_block(key: &[String], block_column: &str) -> bool {
 pub fn uncheckable(key: &[String], why: &str, block_column: &str) -> Problem {
     let key = key.join(",");
     Problem::invalid(format!("the key `{key}` cannot be checked across bundles: {why}"))
-        .hint(format!("use `--unique {block_column},{key}`; {DROP_HINT}"))
+        .hint(format!("use `--unique {block_column},{key}`, which a model gives after `-- rebundle:` in its first line; {DROP_HINT}"))
 }
 
 impl FunctionRun {

@@ -35,6 +35,7 @@ use rebundle_sources::tip::is_beyond;
 use serde::Serialize;
 
 use self::ahead::Ahead;
+pub use self::csv::Seed;
 use self::cut::Cut;
 pub use self::destination::{Destination, Place};
 pub use self::follow::{Follower, Look};

@@ -8,7 +8,7 @@ mod verify;
 use rebundle_sources::{steps, stores};
 
 pub use export::{Exported, export};
-pub use import::{Destination, Follower, ImportOptions, Imported, Look, Place, import};
+pub use import::{Destination, Follower, ImportOptions, Imported, Look, Place, Seed, import};
 pub use query::{Answer, Preview, query};
 pub use rebundle_sources::type_name;
 pub use steps::Progress;

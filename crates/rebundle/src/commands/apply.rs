@@ -10,11 +10,9 @@ use rebundle_model::api::apply::{
     ApplyRequest, ApplyStatus, DryApply, DryModel, ModelState, ModelStatus,
 };
 use rebundle_model::api::runs::RunState;
-use rebundle_model::api::tables::ImportFlags;
 use rebundle_model::plan::Dialect;
-use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::{Problem, RunId, StageName, TableName};
-use rebundle_tables::ImportOptions;
+use rebundle_tables::Seed;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::files::Bar;
@@ -90,8 +88,9 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
         seeds
             .iter()
             .for_each(|it| note(format_args!("The seed {} is read as production has it", it.0)));
-    } else if request.faults.is_empty() {
-        import_seeds(&client, seeds, args.allow_shrink).await?;
+    } else if request.faults.is_empty() || !request.select.is_empty() {
+        // A fault outside the selection refuses nothing.
+        import_seeds(&client, seeds).await?;
     }
     if args.dry_run {
         let found = waiting::on_submit(&client, client.dry_apply(&request)).await?;
@@ -124,23 +123,14 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
 }
 
 /// They come first, since the models are checked against their columns. An unchanged one makes no new version.
-async fn import_seeds(
-    client: &Client,
-    seeds: Vec<(TableName, PathBuf)>,
-    may_shrink: bool,
-) -> anyhow::Result<()> {
-    for (table, file) in seeds {
-        let mut options =
-            ImportOptions { location: file.display().to_string(), ..ImportOptions::default() };
-        options.draft.block_column = Some(NO_BLOCK_COLUMN.into());
-        options.draft.flags =
-            ImportFlags { replace: may_shrink, vouch: true, ..ImportFlags::default() };
+async fn import_seeds(client: &Client, seeds: Vec<(TableName, Seed)>) -> anyhow::Result<()> {
+    for (table, seed) in seeds {
         let (client, bar) = (client.clone().with_live_store().await?, Bar::new());
-        let import =
-            waiting::on_workers(&client, rebundle_tables::import(&client, &table, &options, &bar));
-        import.await.with_context(|| {
-            format!("cannot import the seed `{table}`, as `rebundle import --lookup` does")
-        })?;
+        let import = waiting::on_workers(
+            &client,
+            rebundle_tables::import(&client, &table, &seed.options, &bar),
+        );
+        import.await.with_context(|| format!("cannot import the seed `{table}`"))?;
     }
     Ok(())
 }

@@ -18,19 +18,19 @@ struct Header {
     options: TableOptions,
 }
 
-/// The paths in its options are relative to `folder`.
-pub fn with_options(
+/// The paths in the `options` are relative to `folder`.
+pub fn with(
+    options: TableOptions,
     mut function: Function,
     folder: &Path,
     into: TableName,
     namespace: Option<&str>,
 ) -> Result<FunctionRun, Problem> {
-    let options = parse(&function.text, function.language)?;
     function.abis = read_abis(&Vec::from_iter(options.abi.iter().map(|it| folder.join(it))))?;
     options.into_run(function, into, namespace)
 }
 
-fn parse(text: &str, language: Language) -> Result<TableOptions, Problem> {
+pub fn parse(text: &str, language: Language) -> Result<TableOptions, Problem> {
     let mark = match language {
         Language::Sql => "--",
         Language::Python => "#",
@@ -48,11 +48,10 @@ fn parse(text: &str, language: Language) -> Result<TableOptions, Problem> {
         }
         let comment = line.strip_prefix(mark);
         is_leading &= comment.is_some() || line.is_empty();
-        let labelled = comment.and_then(|it| it.split_once(':'));
-        let Some((_, given)) = labelled.filter(|it| it.0.trim().eq_ignore_ascii_case("rebundle"))
-        else {
-            continue;
-        };
+        // Options behind code are refused too.
+        let trailing = line.split_once(mark).and_then(|it| labelled(it.1));
+        let trailing = trailing.filter(|it| it.trim_start().starts_with("--"));
+        let Some(given) = comment.and_then(labelled).or(trailing) else { continue };
         if !is_leading {
             let problem =
                 Problem::invalid("options count only in the comments that a file begins with");
@@ -65,6 +64,12 @@ fn parse(text: &str, language: Language) -> Result<TableOptions, Problem> {
         options = parse_words(&words).map_err(at_line)?;
     }
     Ok(options)
+}
+
+/// What follows `rebundle:`.
+fn labelled(comment: &str) -> Option<&str> {
+    let (label, rest) = comment.split_once(':')?;
+    label.trim().eq_ignore_ascii_case("rebundle").then_some(rest)
 }
 
 fn parse_words(words: &[String]) -> Result<TableOptions, Problem> {
@@ -109,6 +114,7 @@ mod tests {
             ("-- rebundle: --uniq a", "line 2: unexpected argument '--uniq'"),
             ("-- rebundle: --check 'a > 0", "line 2: a quote is not closed"),
             ("select 1\n-- rebundle: --unique a", "line 3: options count only in the comments"),
+            ("select 1 -- rebundle: --unique a", "line 2: options count only in the comments"),
         ] {
             let problem = parse(&format!("-- Why.\n{line}"), Language::Sql).err().unwrap();
             assert!(problem.message.starts_with(cause), "{problem}");

@@ -4,11 +4,12 @@ mod dbt;
 pub mod decoding;
 mod header;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use rebundle_model::api::apply::{ApplyRequest, Fault, Model};
 use rebundle_model::plan::{Dialect, Function};
 use rebundle_model::{Problem, TableName};
+use rebundle_tables::Seed;
 use walkdir::{DirEntry, WalkDir};
 
 use crate::text_file::{language_of, read_function};
@@ -17,8 +18,8 @@ use crate::text_file::{language_of, read_function};
 pub struct Project {
     /// A file that gives no model is among its faults.
     pub request: ApplyRequest,
-    /// The CSV file of each lookup that dbt would load.
-    pub seeds: Vec<(TableName, PathBuf)>,
+    /// The lookups that dbt would load.
+    pub seeds: Vec<(TableName, Seed)>,
 }
 
 /// `namespace` holds the files at the top, and bare names. `dialect` is that of the files which name none.
@@ -60,7 +61,8 @@ fn read_folder(
         let (file, table) = (relative.display().to_string(), table_of(relative, namespace));
         let run = table.clone().and_then(|into| {
             let function = Function { dialect, ..read_function(entry.path(), &[])? };
-            header::with_options(function, &entry.path().with_file_name(""), into, namespace)
+            let options = header::parse(&function.text, function.language)?;
+            header::with(options, function, &entry.path().with_file_name(""), into, namespace)
         });
         match run {
             Ok(run) => request.models.push(Model { file, run }),

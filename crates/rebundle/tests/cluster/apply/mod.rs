@@ -1,6 +1,7 @@
 //! `apply`: a folder of models becomes the tables that a new build of it would give.
 
 mod dbt;
+mod dbt_settings;
 mod decode;
 mod faults;
 mod http;

@@ -4,6 +4,7 @@ mod columns;
 mod looks;
 mod numbers;
 mod records;
+mod seed;
 mod spellings;
 mod table;
 mod totals;
@@ -22,6 +23,7 @@ use rebundle_sources::draft::Found;
 
 pub use self::columns::Choices;
 use self::columns::Typing;
+pub use self::seed::Seed;
 use self::table::Table;
 use super::ImportOptions;
 use super::find::is_csv;

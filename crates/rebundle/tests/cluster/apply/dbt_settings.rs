@@ -1,0 +1,121 @@
+//! Each of dbt's settings that has a say in a table's rows is honoured, or its model is refused.
+//!
+//! dbt-core 1.9.11 and dbt-duckdb 1.9.6 compiled `dbt_settings` once its incremental tables existed: into `full`
+//! with `--full-refresh`, and into `plain` without. Fields, macros and nodes that no test needs were taken out.
+
+use std::fs;
+
+use rebundle_testkit::{Cluster, Output, copy_folder, numbers};
+
+fn shop() -> Cluster {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("raw.numbers", 0..2);
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/apply/dbt_settings");
+    copy_folder(folder.as_ref(), &cluster.path("shop"));
+    cluster
+}
+
+fn apply(cluster: &Cluster, model: &str) -> Output {
+    cluster.run(&format!("apply shop/full/manifest.json --dialect trino --select dex.{model}"))
+}
+
+fn edit(cluster: &Cluster, file: &str, old: &str, new: &str) {
+    let text = fs::read_to_string(cluster.path(file)).unwrap();
+    assert!(text.contains(old), "{file} lacks {old}");
+    cluster.write(file, text.replace(old, new));
+}
+
+#[test]
+fn a_seed_has_its_declared_types_and_otherwise_those_that_dbt_infers() {
+    let cluster = shop();
+    // As a release that guessed other types left it.
+    cluster.write("tiers.csv", "n,bps,code,weight\n1,30,10,3.0\n");
+    cluster.ok("import dex.tiers tiers.csv --lookup");
+    apply(&cluster, "fees").exits(0);
+    let rows = || {
+        let all = "select fee, is_high, pool, share, label, is_closed from dex.fees order by block_number";
+        cluster.ok(&format!("query --csv '{all}'")).stdout
+    };
+    let (names, second) =
+        ("fee,is_high,pool,share,label,is_closed", "0.0005,true,3334,2.0,curve,true");
+    let first = "0.003,false,3132,0.3333333333333333,unknown,false";
+    assert_eq!(rows(), format!("{names}\n{first}\n{second}\n"));
+
+    // It loses a row, and is saved as a spreadsheet does.
+    let saved =
+        "\u{feff}n|bps|code|pool|weight|label|is_open\r\n2|5|9|0x3334|0.5|\"curve\"|FALSE\r\n\r\n";
+    cluster.write("shop/seeds/tiers.csv", saved);
+    apply(&cluster, "fees").exits(0);
+    assert_eq!(rows(), format!("{names}\n{second}\n"));
+
+    edit(&cluster, "shop/seeds/tiers.csv", "2|5|", "2|five|");
+    apply(&cluster, "fees").exits(2).says("`bps` is `double`, which cannot hold `five`");
+    apply(&cluster, "late").exits(0);
+}
+
+#[test]
+fn a_packages_seed_is_read_from_that_package() {
+    let cluster = shop();
+    apply(&cluster, "scaled").exits(0);
+    assert_eq!(cluster.numbers("dex.scaled").into_iter().map(|it| it.1).collect::<Vec<_>>(), [6]);
+}
+
+#[test]
+fn a_seed_does_not_replace_an_import_of_blocks() {
+    let cluster = shop();
+    cluster.import_numbers("dex.tokens", 0..2);
+    apply(&cluster, "scaled").exits(2).says("dex.tokens");
+    assert_eq!(cluster.numbers("dex.tokens"), numbers(0..2, |n| n));
+}
+
+#[test]
+fn options_hold_behind_an_ephemeral_model() {
+    let cluster = shop();
+    apply(&cluster, "late").exits(0);
+    assert_eq!(cluster.numbers("dex.late"), numbers(1..2, |n| n));
+}
+
+#[test]
+fn an_incremental_branch_never_replaces_a_table() {
+    let cluster = shop();
+    assert!(!apply(&cluster, "branching").exits(0).stderr.contains("run_results.json"));
+    let plain = "apply shop/plain/manifest.json --dialect trino";
+    cluster.run(plain).exits(2).says("without `--full-refresh`");
+    apply(&cluster, "kept").exits(2).says("`full_refresh: false`");
+    edit(&cluster, "shop/full/run_results.json", r#""empty": false"#, r#""empty": true"#);
+    apply(&cluster, "branching").exits(2).says("`--empty`");
+    fs::remove_file(cluster.path("shop/full/run_results.json")).unwrap();
+    apply(&cluster, "branching").exits(0).says("run_results.json");
+    assert_eq!(cluster.numbers("dex.branching"), numbers(0..2, |n| n));
+}
+
+#[test]
+fn a_model_that_would_get_other_rows_than_in_dbt_is_refused_by_its_setting() {
+    let cluster = shop();
+    cluster.import_numbers("raw.logs", 0..2);
+    for (model, cause) in [
+        ("batched", "microbatch"),
+        ("chains", "`base.raw.logs` and `ethereum.raw.logs` would be one table"),
+        ("listed", "`members` is declared `array(varchar)`"),
+        ("zoned", "`sql_header`"),
+    ] {
+        apply(&cluster, model).exits(2).says(cause);
+        cluster.run(&format!("table dex.{model}")).exits(2);
+    }
+}
+
+#[test]
+fn a_key_is_checked_where_it_must_be_unique_and_a_comment_mends_one_that_cannot_be() {
+    let cluster = shop();
+    apply(&cluster, "replaced").exits(0);
+    assert_eq!(cluster.numbers("dex.replaced").len(), 2 * numbers(0..2, |n| n).len());
+    apply(&cluster, "surrogate").exits(2).says("`--unique block_number,n`").says("-- rebundle:");
+    apply(&cluster, "computed").exits(2).says("`-- rebundle: --unique COLUMN,COLUMN`");
+    let start = r#""compiled_code": ""#;
+    let comment = format!(r"{start}-- rebundle: --unique block_number,n\n");
+    edit(&cluster, "shop/full/manifest.json", start, &comment);
+    for model in ["surrogate", "computed"] {
+        apply(&cluster, model).exits(0);
+        assert_eq!(cluster.numbers(&format!("dex.{model}")), numbers(0..2, |n| n));
+    }
+}

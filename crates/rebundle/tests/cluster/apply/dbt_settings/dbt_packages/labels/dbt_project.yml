@@ -1,0 +1,2 @@
+name: labels
+version: "1.0"

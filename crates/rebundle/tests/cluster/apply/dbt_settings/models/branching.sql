@@ -1,0 +1,2 @@
+{{ config(materialized='incremental') }}
+select block_number, n from {{ source('chain', 'numbers') }} {{ recent() }}

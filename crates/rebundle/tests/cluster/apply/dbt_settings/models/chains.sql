@@ -1,0 +1,2 @@
+select block_number, n from {{ source('ethereum', 'logs') }}
+union all select block_number, n from {{ source('base', 'logs') }}
