@@ -77,7 +77,12 @@ impl Collector {
     async fn pass_every(&self, interval: Duration) -> ! {
         loop {
             tokio::time::sleep(interval).await;
-            if let Err(problem) = self.pass(Reach::Due).await {
+            // What a copy has no use for, its original may serve.
+            if self.shared.state.may_be_a_copy() {
+                tracing::warn!(
+                    "the data bucket has been full since this catalog started, so only `rebundle gc` collects"
+                );
+            } else if let Err(problem) = self.pass(Reach::Due).await {
                 tracing::warn!(%problem, "collection failed, and will be tried again");
             }
         }

@@ -339,6 +339,10 @@ impl Marks {
         timeout(2 * WATCH_EVERY, made.wait_for(|made| *made >= counted)).await.is_ok()
     }
 
+    pub fn is_holder(&self) -> bool {
+        self.tally.is_holder.load(Ordering::Relaxed)
+    }
+
     fn made(&self) -> u64 {
         *self.tally.made.borrow()
     }
@@ -353,7 +357,7 @@ impl Marks {
 
     /// Ends the term if it has been fenced.
     async fn mark(&self, number: u64, term: &Term) {
-        if !self.tally.is_holder.load(Ordering::Relaxed) {
+        if !self.is_holder() {
             return;
         }
         let outcome = match timeout(MARK_PATIENCE, self.try_mark(number)).await {

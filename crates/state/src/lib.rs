@@ -214,6 +214,11 @@ impl State {
         self.progress.knocks.subscribe()
     }
 
+    /// Whether this term took over a full data bucket, and has yet to show that no other state serves it.
+    pub fn may_be_a_copy(&self) -> bool {
+        self.progress.marks.get().is_some_and(|marks| !marks.is_holder())
+    }
+
     /// Fails while a restore of an older state could undo a change so far, and no node notice.
     pub async fn require_marked(&self) -> Result<(), Problem> {
         match self.progress.marks.get() {

@@ -222,6 +222,42 @@ fn nodes_take_over_a_full_data_bucket_to_free_it_and_confirm_nothing_else() {
     assert_eq!(cluster.numbers("next"), numbers([0], |n| n * 4));
 }
 
+/// It cannot tell itself from a copy of the state, whose original may have restored the table.
+#[test]
+fn a_catalog_that_takes_over_a_full_data_bucket_collects_only_when_asked_or_once_there_is_room() {
+    let (cluster, to_data) = with_a_proxy_to_the_data();
+    let files = || {
+        let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
+        let all = store.list(Some(&"tables".into())).try_collect::<Vec<_>>();
+        let all = cluster.block_on(all).unwrap();
+        all.iter().filter(|it| it.location.extension() == Some("parquet")).count()
+    };
+    let catalog = cluster.node("catalog-1");
+    cluster.ok("drop spare");
+    to_data.set(Condition::Full);
+    catalog.kill();
+    let mut settings = Settings::read(&catalog.config).unwrap();
+    settings.catalog.retention = Duration::ZERO;
+    settings.catalog.gc_interval = Duration::from_millis(100);
+    settings.save(&catalog.config).unwrap();
+    catalog.start();
+    cluster.until_whole();
+    let passes_left_out = || catalog.log().matches("only `rebundle gc` collects").count();
+    let after_two_passes = || {
+        let before = passes_left_out();
+        eventually("two passes are due", || {
+            (passes_left_out() >= before + 2 || files() < 2).then(files).ok_or("fewer were")
+        })
+    };
+    assert_eq!(after_two_passes(), 3);
+    cluster.ok("gc");
+    assert_eq!(files(), 2);
+    cluster.ok("drop fixed");
+    assert_eq!(after_two_passes(), 2);
+    to_data.set(Condition::Healthy);
+    eventually("the table is collected", || (files() == 1).then_some(()).ok_or("it is not"));
+}
+
 #[test]
 fn while_the_data_bucket_is_full_only_what_frees_it_is_confirmed() {
     let (cluster, to_data) = with_a_proxy_to_the_data();
