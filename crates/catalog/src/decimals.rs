@@ -48,7 +48,8 @@ pub async fn check_declaration(
     }
 }
 
-/// Gives the declared columns of a source's next version their kind, or refuses it.
+/// Gives the declared columns of a source's next version their kind, or refuses it. One that has the kind
+/// without a declaration keeps it until it gets another value.
 pub async fn check_import(
     shared: &Shared,
     reader: (Option<KeyPair>, Asker),
@@ -63,17 +64,21 @@ pub async fn check_import(
         read::find_table(it, &subject)?.map(|table| read::declarations(it, table.id)).transpose()
     };
     let declared = stored::read(&shared.state, find).await?.unwrap_or_default().decimal;
-    if declared.is_empty() {
+    let was_checked =
+        |name: &String| previous.columns.iter().any(|it| it.name == *name && is_checked(it));
+    if declared.is_empty() && !previous.columns.iter().any(is_checked) {
         return Ok(());
     }
     let mut columns = text_columns(&import.columns)?;
-    columns.retain(|it| declared.contains(it));
-    let was_checked =
-        |name: &String| previous.columns.iter().any(|it| it.name == *name && is_checked(it));
+    columns.retain(|it| declared.contains(it) || was_checked(it));
     let files = new_files(import, Some(previous).filter(|_| columns.iter().all(was_checked)));
-    if let Some(NotDecimal { column, value }) =
-        find_other(shared, reader, files, columns.clone()).await?
+    while let Some(NotDecimal { column, value }) =
+        find_other(shared, reader.clone(), files.clone(), columns.clone()).await?
     {
+        if !declared.contains(&column) {
+            columns.retain(|it| *it != column);
+            continue;
+        }
         return Err(Problem::invalid(format!(
             "`{column}` of `{name}` is declared decimal, but the files have the value '{value}'"
         ))

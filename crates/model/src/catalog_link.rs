@@ -129,7 +129,6 @@ pub enum Call {
     /// Records that the run's function gives those same rows under this later meaning.
     TakeMeaning {
         run: RunId,
-        meaning: u32,
     },
     /// Marks the run's remaining jobs abandoned.
     Close(RunId),
@@ -199,7 +198,8 @@ pub enum OpenKind {
         other_digests: Vec<String>,
         /// Its rows may not be those of one query, since it was run `--per-bundle`.
         per_bundle: bool,
-        /// As in [`Language::meaning`](crate::plan::Language::meaning).
+        dialect: crate::plan::Dialect,
+        /// As in [`Dialect::meaning`](crate::plan::Dialect::meaning).
         meaning: u32,
         /// The target's identity, if this run creates it.
         new_table: TableId,

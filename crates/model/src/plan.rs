@@ -20,16 +20,6 @@ pub enum Language {
     Python,
 }
 
-impl Language {
-    /// Rises, past every value so far, with each release in which the same function can give other rows.
-    pub const fn meaning(self) -> u32 {
-        match self {
-            // A Python function's `SOURCE` is SQL.
-            Self::Sql | Self::Python => 6,
-        }
-    }
-}
-
 /// Whose rules a function's SQL follows.
 #[derive(
     Clone,
@@ -54,6 +44,15 @@ pub enum Dialect {
 }
 
 impl Dialect {
+    /// Rises, past every value so far, with each release in which the same function can give other rows.
+    /// A Python function has that of its `SOURCE`, or else the default one.
+    pub const fn meaning(self) -> u32 {
+        match self {
+            Self::Default => 7,
+            Self::Trino => 8,
+        }
+    }
+
     pub fn is_default(&self) -> bool {
         *self == Self::Default
     }
@@ -166,4 +165,17 @@ pub struct RunPlan {
     /// Its `target` never comes to exist.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_diff: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::release::RELEASE;
+
+    /// If a release's fixes give any function other rows, raise its dialect's meaning. Either way, name it here.
+    #[test]
+    fn each_release_chooses_its_meanings() {
+        let chosen = (RELEASE, Dialect::Default.meaning(), Dialect::Trino.meaning());
+        assert_eq!(chosen, ("0.9.0", 7, 8));
+    }
 }

@@ -104,7 +104,7 @@ pub struct RemakingStep {
     /// What each name in its function stands for, but for its own table's.
     #[schema(value_type = BTreeMap<String, TableId>)]
     pub tables: BTreeMap<TableName, TableId>,
-    /// As in [`Language::meaning`](crate::plan::Language::meaning). Only the scheduler knows it.
+    /// As in [`Dialect::meaning`](crate::plan::Dialect::meaning). Only the scheduler knows it.
     pub meaning: u32,
     /// Whether `now()` has a say in its rows, if its check has told.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -6,13 +6,15 @@ use rebundle_model::api::runs::RunStatus;
 use rebundle_model::plan::Splitting;
 use rebundle_model::replay::{PlannedStep, ReplayPlan, ReplayStep, StepSource};
 use rebundle_model::schema::Columns;
+use rebundle_model::slot_link::FootprintQuestion;
+use rebundle_model::stages::Stage;
 use rebundle_model::state::Record;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Problem, RunId, TableId, UnixMillis, list_ranges};
 
 use crate::stored::{self, FunctionSpec, Purpose, Staging};
 
-/// A repair that can be recorded. It needs no check, since each of its functions has passed one.
+/// A repair that can be recorded. It is not tried on a sample, since each of its functions has been.
 #[derive(Clone, Debug)]
 pub struct CheckedRepair {
     /// As the client sent it.
@@ -54,7 +56,7 @@ impl CheckedRepair {
             replay.iter().flat_map(|it| &it.sources).flat_map(|it| &it.readable.versions);
         let sources = versions.map(|it| &it.pin).unique_by(|it| (it.id, it.version));
         let function = FunctionSpec {
-            meaning: last.function.language.meaning(),
+            meaning: last.function.dialect.meaning(),
             splitting: Splitting::Never,
             sources: sources.cloned().collect(),
             whole: replay
@@ -84,6 +86,29 @@ impl CheckedRepair {
     pub fn bundles(&self) -> &BundleSet {
         &self.bundles
     }
+
+    /// How this release cuts a function with stages, which another may have cut otherwise. It lacks its `rows`.
+    pub fn question_of_stages(&self) -> Option<FootprintQuestion> {
+        let FunctionSpec { function, sources, whole, block_column, staging, now, .. } =
+            &self.function;
+        staging.as_ref()?;
+        Some(FootprintQuestion {
+            function: function.clone(),
+            tables: sources.iter().chain(whole).unique_by(|it| &it.name).cloned().collect(),
+            rows: Vec::new(),
+            may_stage: true,
+            per_bundle: false,
+            block_column: block_column.clone(),
+            submitted_at: (*now)?,
+        })
+    }
+
+    /// The digests still show whether the rows are the same.
+    pub fn cut_anew(&mut self, stages: Vec<Stage>) {
+        if let Some(staging) = self.function.staging.as_mut().filter(|_| !stages.is_empty()) {
+            staging.stages = stages;
+        }
+    }
 }
 
 /// A function with stages is no step of a bundle's replay. All its stages are run again.
@@ -96,7 +121,7 @@ fn staged(step: &PlannedStep, spec: FunctionSpec, is_alone: bool) -> Result<Func
         .hint(format!("`rebundle redo {run}`, and then each update that followed it")));
     }
     Ok(FunctionSpec {
-        meaning: spec.function.language.meaning(),
+        meaning: spec.function.dialect.meaning(),
         sources: readable(&spec.sources, whole, run)?,
         whole: readable(&spec.whole, whole, run)?,
         staging: spec.staging.map(|it| Staging::new(it.stages, it.read)),

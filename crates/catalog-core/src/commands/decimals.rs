@@ -16,10 +16,11 @@ pub(super) fn declare(txn: &mut Txn, name: &TableName, named: &[String]) -> Resu
     Ok(())
 }
 
-pub(super) fn undo(txn: &mut Txn, table: Table, before: &Declarations) -> Table {
-    set_kind(txn, table, None, |it| {
-        it.kind == Some(ColumnKind::DecimalText) && !before.decimal.contains(&it.name)
-    })
+pub(super) fn undo(txn: &mut Txn, table: Table, before: &Declarations) -> Result<Table> {
+    let added = &load::declarations(txn, table.id)?.decimal - &before.decimal;
+    Ok(set_kind(txn, table, None, |it| {
+        it.kind == Some(ColumnKind::DecimalText) && added.contains(&it.name)
+    }))
 }
 
 /// The version stays, since no value that could be read before is read otherwise.

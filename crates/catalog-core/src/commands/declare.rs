@@ -70,8 +70,9 @@ pub(crate) fn declare(
 }
 
 pub(super) fn undo(txn: &mut Txn, table: Table, before: &Declarations) -> Result<Table> {
+    let table = decimals::undo(txn, table, before)?;
     txn.put(keys::declarations(table.id), before);
-    Ok(decimals::undo(txn, table, before))
+    Ok(table)
 }
 
 fn check_column(table: &Table, columns: &[SourceColumn], name: &str) -> Result<()> {

@@ -49,18 +49,18 @@ fn unchanged_sources(txn: &Txn, id: &RunId) -> Result<Vec<TablePin>> {
     Ok(sources)
 }
 
-pub fn take_meaning(txn: &mut Txn, id: &RunId, meaning: u32) -> Result<()> {
+pub fn take_meaning(txn: &mut Txn, id: &RunId) -> Result<()> {
     let (run, _) = load::run_and_progress(txn, id)?;
     let key = keys::writer(run.opened.table, run.opened.seq);
     if let Some(mut writer) = txn.find(&key)?
         && let Act::Function(recipe) = &mut writer.act
     {
-        recipe.meaning = recipe.meaning.max(meaning);
+        recipe.meaning = recipe.dialect.meaning();
         txn.put(key, &writer);
     }
     let key = keys::remake(run.opened.table, run.opened.seq);
     if let Some(mut remake) = txn.find(&key)? {
-        remake.steps.iter_mut().for_each(|(_, it)| it.meaning = it.meaning.max(meaning));
+        remake.steps.iter_mut().for_each(|(_, it)| it.meaning = it.dialect.meaning());
         txn.put(key, &remake);
     }
     Ok(())

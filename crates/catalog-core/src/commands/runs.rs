@@ -48,8 +48,8 @@ pub fn call(txn: &mut Txn, call: &Call, config: Config) -> Result<Result<CallAns
         Call::Committed { run, from } => {
             recheck::committed(txn, run, *from, config.fresh_key).map(CallAnswer::Committed)
         }
-        Call::TakeMeaning { run, meaning } => {
-            recheck::take_meaning(txn, run, *meaning).map(|()| CallAnswer::MeaningTaken)
+        Call::TakeMeaning { run } => {
+            recheck::take_meaning(txn, run).map(|()| CallAnswer::MeaningTaken)
         }
         Call::Close(run) => close(txn, run).map(|()| CallAnswer::Closed),
         Call::CloseOthers { before, kept } => {
@@ -142,6 +142,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
             redo,
             other_digests,
             per_bundle,
+            dialect,
             meaning,
             new_table,
             mandate,
@@ -198,6 +199,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                 redo_of,
                 redo_from: redo.filter(|_| redo_of.is_none()).map(|it| it.run.clone()),
                 is_repair: false,
+                dialect: *dialect,
                 meaning: *meaning,
                 per_bundle: Some(*per_bundle),
                 asked: asks::of(txn, mandate.as_deref(), redo)?,

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
-use rebundle_model::plan::Language;
 use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
 
 use self::moved::can_move_rows;
@@ -182,9 +181,9 @@ pub(crate) fn older_meanings(history: &History, applied: &[Applied], due: &[RunS
         let both = [run, history.first_origin(run)].into_iter();
         both.flat_map(|it| hashes(&history.recipe(it).digest))
     };
-    let present = Language::Sql.meaning().min(Language::Python.meaning());
+    let present = due.iter().map(|it| (*it, history.recipe(*it).dialect.meaning()));
     let meanings = applied.iter().map(|it| (it.run, it.recipe.meaning));
-    let in_order = meanings.chain(due.iter().map(|it| (*it, present))).sorted_by_key(|it| it.1);
+    let in_order = meanings.chain(present).sorted_by_key(|it| it.1);
     let latest: BTreeMap<_, _> = in_order
         .flat_map(|(run, meaning)| known_by(run).map(move |hash| (hash, meaning)))
         .collect();

@@ -1,6 +1,7 @@
 //! The record of each run that has written a target. [`crate::lineage::history`] says what they add up to.
 
 use rebundle_model::flow::Drift;
+use rebundle_model::plan::Dialect;
 use rebundle_model::refresh::Ask;
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, TableName};
 use serde::{Deserialize, Serialize};
@@ -58,7 +59,9 @@ pub struct Recipe {
     /// It makes that run's damaged rows again, and so its own are no newer.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_repair: bool,
-    /// The [meaning](rebundle_model::plan::Language::meaning) that its rows were made under.
+    #[serde(default, skip_serializing_if = "Dialect::is_default")]
+    pub dialect: Dialect,
+    /// The [meaning](Dialect::meaning) that its rows were made under.
     #[serde(default)]
     pub meaning: u32,
     /// None if that is not known.
@@ -150,6 +153,11 @@ pub(crate) fn is_one_build(digest: &str, other: &str) -> bool {
 }
 
 impl Recipe {
+    /// Whether this release gives its function the meaning that made its rows.
+    pub fn has_present_meaning(&self) -> bool {
+        self.meaning == self.dialect.meaning()
+    }
+
     /// Whether just one of the two took each bundle by itself. Where that was not recorded, it shows in
     /// the tables that they read whole.
     pub(crate) fn has_another_scope(&self, other: &Self) -> bool {

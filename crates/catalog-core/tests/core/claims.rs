@@ -30,7 +30,7 @@ impl Harness {
         let table = serde_json::to_value(self.table("t")).unwrap();
         remaking.premise.turn = table["kind"]["target"]["turn"].as_u64().unwrap();
         remaking.premise.version = self.table("t").version;
-        remaking.steps[0].meaning = rebundle_model::plan::Language::Sql.meaning();
+        remaking.steps[0].meaning = rebundle_model::plan::Dialect::Default.meaning();
         let seq = |run| read::run(&self.state, &id(run)).unwrap().opened.seq;
         remaking.steps = recipe
             .iter()

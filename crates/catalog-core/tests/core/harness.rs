@@ -19,7 +19,7 @@ use rebundle_model::catalog_link::{
 use rebundle_model::census::{BlockCounts, RowCounts};
 use rebundle_model::inspection::{Difference, Sides};
 use rebundle_model::job::{DataFile, Manifest, Outcome};
-use rebundle_model::plan::Language;
+use rebundle_model::plan::Dialect;
 use rebundle_model::schema::{Column, ColumnType, SourceColumn};
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::table::{Listing, SourceFile};
@@ -312,7 +312,8 @@ impl Harness {
                 redo: None,
                 other_digests: self.other_digests.clone(),
                 per_bundle: false,
-                meaning: Language::Sql.meaning(),
+                dialect: Dialect::Default,
+                meaning: Dialect::Default.meaning(),
                 new_table,
             },
         }

@@ -4,7 +4,6 @@ use rebundle_catalog_core::refresh;
 use rebundle_model::api::refresh::RefreshRequest;
 use rebundle_model::catalog_link::{Call, CallAnswer, Open, OpenKind};
 use rebundle_model::checks::Checks;
-use rebundle_model::plan::Language;
 use rebundle_model::refresh::{Ask, Mandate, PlanQuestion, Work};
 
 use crate::harness::{Harness, columns, committed, id};
@@ -70,7 +69,7 @@ fn a_run_of_sql_with_a_new_meaning_marks_the_blocks_that_keep_the_old_one() {
             catalog.derive("other", "logs", "swaps", 2..3);
             catalog.as_in_format(format);
             if !is_changed {
-                let passed = Call::TakeMeaning { run: id("bug"), meaning: Language::Sql.meaning() };
+                let passed = Call::TakeMeaning { run: id("bug") };
                 assert_eq!(catalog.call(passed), Ok(CallAnswer::MeaningTaken));
             }
             assert!(catalog.open_like("part", "bug", "logs", bundle..bundle + 1));
@@ -117,7 +116,7 @@ fn a_refresh_that_goes_on_under_a_new_meaning_marks_the_blocks_that_keep_the_old
     let OpenKind::Function { mandate, .. } = &mut open.kind else { unreachable!() };
     *mandate = Some(Mandate::Refresh(pass.remaking.clone()).into());
     catalog.try_open(&open).unwrap();
-    catalog.call(Call::TakeMeaning { run: id("pass"), meaning: Language::Sql.meaning() }).unwrap();
+    catalog.call(Call::TakeMeaning { run: id("pass") }).unwrap();
     assert_eq!(catalog.land("pass", 2), committed(7));
     assert_eq!(catalog.stale("swaps"), [mark("0:2000", "bug")]);
 }

@@ -157,6 +157,7 @@ impl Cluster {
                 redo: None,
                 other_digests: Vec::new(),
                 per_bundle: false,
+                dialect: Default::default(),
                 meaning: 0,
                 new_table: TableId(Uuid::new_v4()),
             },

@@ -4,10 +4,12 @@ mod censuses;
 mod clocks;
 mod decimals;
 mod due;
+mod guessed_decimals;
 mod heirs;
 mod indexes;
 mod lineage;
 mod listings;
+mod meanings;
 mod pages;
 mod patches;
 mod paths;
@@ -66,4 +68,8 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("pages-of-partitions", "table/", pages::of_partitions),
     Migration::new("pages-of-steps", "table/", pages::of_steps),
     Migration::new("pages-of-remakes", "table/", pages::of_remakes),
+    // Format 9.
+    Migration::new("meanings-of-writers", "writer/", meanings::of_writer),
+    Migration::new("meanings-of-remakes", "remake/", meanings::of_remake),
+    Migration::new("guessed-decimals", "table/", guessed_decimals::withdraw),
 ];

@@ -368,6 +368,15 @@ fn rows_of_each_format_are_repaired_once_they_have_been_verified() {
 }
 
 #[test]
+fn a_window_that_an_earlier_release_cut_into_other_stages_is_repaired() {
+    let cluster = Cluster::start_in(crate::upgrades::unpack("pipeline-7"), "");
+    for table in ["balances", "previous"] {
+        cluster.ok(&format!("verify {table}"));
+        lose_and_repair(&cluster, table);
+    }
+}
+
+#[test]
 fn rows_that_an_earlier_release_repaired_or_published_are_repaired() {
     let cluster = left_in_format(5);
     cluster.ok("faults --clear");

@@ -1,6 +1,7 @@
 //! What a release stored opens whole in every later one. `formats/make.py` says what is in it.
 
 mod midway;
+mod pipeline;
 
 use std::process::Command;
 
@@ -144,7 +145,7 @@ fn runs_of_each_format_roll_back() {
 
 #[test]
 fn an_analyst_of_each_format_keeps_their_token_rights_and_history() {
-    for (cluster, runs) in each_format().zip([11, 20, 20, 20, 31, 41, 40]) {
+    for (cluster, runs) in each_format().zip([11, 20, 20, 20, 31, 41, 40, 40]) {
         cluster.ok("faults --clear");
         // Another test's cluster may have taken the ports that the file names.
         let old = std::fs::read(cluster.path("ann.json")).unwrap();

@@ -188,7 +188,7 @@ impl PreparedPass {
         (spec.redo, spec.other_digests) = Default::default();
         let functions = [&spec.function].into_iter().chain(updates.iter().map(|it| &it.function));
         for (step, function) in remaking.steps.iter_mut().zip_eq(functions) {
-            step.meaning = function.language.meaning();
+            step.meaning = function.dialect.meaning();
         }
         remaking.steps[0].reads_clock =
             spec.mandate.as_ref().and_then(Mandate::ask).map(|it| it.clock.is_some());

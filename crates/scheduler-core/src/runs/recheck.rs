@@ -48,7 +48,7 @@ impl Recheck {
     /// For a run that has just been loaded.
     pub fn if_due(spec: &Spec, jobs: &mut Jobs) -> Option<Self> {
         let Purpose::Function(spec) = &spec.purpose else { return None };
-        if spec.meaning >= spec.function.language.meaning() {
+        if spec.meaning >= spec.function.dialect.meaning() {
             return None;
         }
         jobs.single_mut()
@@ -64,10 +64,7 @@ impl Run {
         let run = self.id().clone();
         match self.recheck.as_ref()? {
             &Recheck::Fetching(from, _) => Some(Call::Committed { run, from }),
-            Recheck::Passed => {
-                let meaning = self.function()?.function.language.meaning();
-                Some(Call::TakeMeaning { run, meaning })
-            }
+            Recheck::Passed => Some(Call::TakeMeaning { run }),
             Recheck::Due | Recheck::Comparing { .. } => None,
         }
     }
@@ -206,7 +203,7 @@ impl Scheduler {
     fn take_meaning(&mut self, id: &RunId) {
         let run = self.runs.get_mut(id).expect("it was just answered");
         if let Purpose::Function(spec) = &mut run.spec.purpose {
-            spec.meaning = spec.function.language.meaning();
+            spec.meaning = spec.function.dialect.meaning();
         }
         self.out.write(stored::put(stored::spec_key(id), &run.spec));
         self.out.write(run.header.save());

@@ -189,7 +189,7 @@ impl Scheduler {
                 checks: own_checks?.into(),
                 ..Ask::of(&request)
             })),
-            meaning: request.function.language.meaning(),
+            meaning: request.function.dialect.meaning(),
             function: request.function,
             lock: checked.lock,
             other_digests,
@@ -406,7 +406,8 @@ impl Scheduler {
                         && function
                             .splitting
                             .minds_bundles(function.function.language, function.has_query),
-                    meaning: function.meaning.min(function.function.language.meaning()),
+                    dialect: function.function.dialect,
+                    meaning: function.meaning.min(function.function.dialect.meaning()),
                     block_column: function.block_column.clone(),
                     evolve_schema: function.evolve_schema,
                     clearance: function.clearance.clone(),

@@ -200,7 +200,7 @@ pub(crate) enum Purpose {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub(crate) struct FunctionSpec {
     pub function: Function,
-    /// The [meaning](rebundle_model::plan::Language::meaning) that its results were made under.
+    /// The [meaning](rebundle_model::plan::Dialect::meaning) that its results were made under.
     #[serde(default)]
     pub meaning: u32,
     pub lock: Option<String>,

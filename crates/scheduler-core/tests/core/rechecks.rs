@@ -2,7 +2,7 @@
 
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::RunState;
-use rebundle_model::plan::Language;
+use rebundle_model::plan::Dialect;
 use rebundle_scheduler_core::Config;
 
 use crate::harness::{Ask, World, failure};
@@ -17,7 +17,7 @@ fn upgraded(had_digests: bool, digest_now: u128, seed: u64) -> World {
     world.submit(Ask::new("old"));
     world.until(|world| world.status("old").counts.committed >= 20);
     (0..2).for_each(|worker| world.kill_worker(worker));
-    let meaning = format!(r#""meaning":{},"#, Language::Sql.meaning());
+    let meaning = format!(r#""meaning":{},"#, Dialect::Default.meaning());
     let spec = world.store.get_mut("run/old/spec").unwrap();
     *spec = String::from_utf8_lossy(spec).replace(&meaning, "").into_bytes();
     world.take_over(0);

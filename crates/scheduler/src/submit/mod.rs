@@ -233,7 +233,7 @@ impl Submitter {
         let (mut _turn, mut advice) = (None, None);
         let work = match submit {
             Submit::Repair(request) => {
-                Submitted::Repair(Box::new(self.plan_repair(request).await?))
+                Submitted::Repair(Box::new(self.plan_repair(user, request).await?))
             }
             Submit::Rollback(earlier) => Submitted::Rollback(earlier),
             Submit::Restore { table, to } => Submitted::Restore { table, to },
@@ -251,12 +251,21 @@ impl Submitter {
         Ok(RunStatus { advice, ..status })
     }
 
-    async fn plan_repair(&self, request: Repair) -> Result<CheckedRepair, Problem> {
+    async fn plan_repair(
+        &self,
+        user: &UserName,
+        request: Repair,
+    ) -> Result<CheckedRepair, Problem> {
         bundles::check_bounds(&request.blocks, false)?;
         let plan = self.targets.plan_repair(&request).await?;
         let runs =
             self.runs.specs(plan.steps.iter().map(|step| step.run.clone()).collect()).await?;
-        let repair = CheckedRepair::new(request, plan, &runs)?;
+        let mut repair = CheckedRepair::new(request, plan, &runs)?;
+        if let Some(mut question) = repair.question_of_stages() {
+            let listed = question.tables.iter().map(|pin| self.listings.after(pin, 0));
+            question.rows = try_join_all(listed).await?.into_iter().map(|it| it.1).collect();
+            repair.cut_anew(self.checker.footprints(user, question).await??.stages);
+        }
         let listings =
             try_join_all(repair.sources().iter().map(|pin| self.listings.of(pin))).await?;
         limits::check_leases(listings.iter().flat_map(|it| &it.files), repair.bundles())?;

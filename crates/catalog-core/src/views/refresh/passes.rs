@@ -6,7 +6,6 @@ use itertools::Itertools;
 use rebundle_model::catalog_link::RowCount;
 use rebundle_model::checks::Checks;
 use rebundle_model::ends::Ends;
-use rebundle_model::plan::Language;
 use rebundle_model::refresh::{
     Amendment, Choice, Pass, PassStep, PlanQuestion, Premise, Remaking, RemakingStep, Removal, Work,
 };
@@ -255,7 +254,7 @@ impl Planner<'_> {
                 |read: &Input| planned.iter().any(|it| (&it.name, it.id) == (&read.name, read.id));
             if made.clock().is_none()
                 && made.recipe.may_read_clock.or(history.recipe(run).may_read_clock) != Some(true)
-                && made.recipe.meaning == Language::Sql.meaning()
+                && made.recipe.has_present_meaning()
                 && can_move_rows(&made.recipe)
                 && made.recipe.tables().all(is_planned)
             {

@@ -87,7 +87,7 @@ mod tests {
         }
     }
 
-    /// If these change, raise `Language::meaning`: a run's partials outlast an upgrade.
+    /// If these change, raise `Dialect::meaning`: a run's partials outlast an upgrade.
     #[test]
     fn buckets_are_the_same_in_every_build() {
         assert_eq!(of(Arc::new(Int64Array::from(vec![Some(1), None]))), [766, 887]);

@@ -89,6 +89,9 @@ try:
         "join fees on trades.block_number = fees.block_number"
     )
     run("paid", "paid", paid)
+    if stored_format >= 8:
+        rebundle("declare trades --complete")
+        rebundle("declare fees --complete --decimal fee")
     # The fix commits two bundles, and fails on the last while its file is damaged.
     last = Path("files/trades/part-00002.parquet").read_bytes()
     sound = {}

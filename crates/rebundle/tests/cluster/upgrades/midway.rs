@@ -13,6 +13,8 @@ const ARMS_SINCE: u32 = 6;
 const REORGS_SINCE: u32 = 6;
 /// The first in which an import recorded that a column's digits are decimal.
 const DECIMALS_SINCE: u32 = 6;
+/// The first in which such a fix began only once its imports were declared complete.
+const DECLARATIONS_SINCE: u32 = 8;
 
 macro_rules! from_each_format {
     ($($name:ident: $format:literal),+) => {
@@ -33,7 +35,7 @@ fn upgrade_from(format: u32) {
     }
     a_union_keeps_its_other_arm(&cluster, format);
     a_join_waits_for_both_sources_to_take_a_reorg(&cluster, format);
-    a_fix_that_drops_rows_goes_on_once_its_imports_are_declared_complete(&cluster);
+    a_fix_that_drops_rows_goes_on_once_its_imports_are_declared_complete(&cluster, format);
     digits_that_were_decimal_stay_so(&cluster, format);
 }
 
@@ -77,17 +79,23 @@ fn a_join_waits_for_both_sources_to_take_a_reorg(cluster: &Cluster, format: u32)
     assert_eq!(cluster.numbers("joined"), rows(&[(0..1500, 11), (1500..2000, 22)], 1));
 }
 
-fn a_fix_that_drops_rows_goes_on_once_its_imports_are_declared_complete(cluster: &Cluster) {
+fn a_fix_that_drops_rows_goes_on_once_its_imports_are_declared_complete(
+    cluster: &Cluster,
+    format: u32,
+) {
     let fixed_until = |end| {
         Vec::from_iter((0..3000).map(|it| (it, it % 100)).filter(|it| it.0 >= end || it.1 > 0))
     };
     assert_eq!(cluster.numbers("paid"), fixed_until(2000));
-    cluster.ok("resume fix");
-    cluster.run("wait fix").exits(1).says("--complete");
-    assert_eq!(cluster.numbers("paid"), fixed_until(2000));
-    for line in ["declare trades --complete", "declare fees --complete", "resume fix", "wait fix"] {
-        cluster.ok(line);
+    if format < DECLARATIONS_SINCE {
+        cluster.ok("resume fix");
+        cluster.run("wait fix").exits(1).says("--complete");
+        assert_eq!(cluster.numbers("paid"), fixed_until(2000));
+        cluster.ok("declare trades --complete");
+        cluster.ok("declare fees --complete");
     }
+    cluster.ok("resume fix");
+    cluster.ok("wait fix");
     assert_eq!(cluster.numbers("paid"), fixed_until(3000));
     cluster.ok("refresh paid");
     assert_eq!(cluster.numbers("paid"), fixed_until(3000));

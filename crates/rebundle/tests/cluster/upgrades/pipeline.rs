@@ -1,0 +1,91 @@
+//! A daily job goes on after an upgrade, and computes again only what needs it. `formats/make_pipeline.py` made the folders.
+
+use std::ops::Range;
+
+use rebundle_model::api::runs::RunStatus;
+use rebundle_testkit::Cluster;
+use serde_json::Value;
+
+use super::unpack;
+
+fn left_by(format: u32) -> Cluster {
+    Cluster::start_in(unpack(&format!("pipeline-{format}")), "")
+}
+
+fn rows(blocks: Range<i64>, n: i64) -> Vec<(i64, i64)> {
+    blocks.step_by(10).map(|block| (block, n)).collect()
+}
+
+/// How many bundles a refresh of the table computes.
+fn refresh(cluster: &Cluster, table: &str) -> u64 {
+    let bundles = || {
+        let runs = cluster.json::<Vec<RunStatus>>("runs").into_iter();
+        runs.filter(|it| it.table.to_string() == table).map(|it| it.counts.total).sum::<u64>()
+    };
+    let before = bundles();
+    cluster.ok(&format!("refresh {table}"));
+    bundles() - before
+}
+
+#[test]
+fn the_first_refresh_gives_all_rows_of_format_7_the_present_meaning() {
+    let cluster = left_by(7);
+    assert_eq!(cluster.numbers("low"), rows(0..3000, 0));
+    cluster.ok("import logs files/logs-3 --append");
+    assert_eq!(refresh(&cluster, "low"), 4);
+    assert_eq!(cluster.numbers("low"), rows(0..4000, 900));
+}
+
+#[test]
+fn of_format_8_only_trinos_dialect_is_computed_again_and_only_once() {
+    let cluster = left_by(8);
+    cluster.ok("import logs files/logs-3 --append");
+    assert_eq!([refresh(&cluster, "low"), refresh(&cluster, "trino")], [1, 4]);
+    assert_eq!(cluster.numbers("low"), rows(0..4000, 900));
+    assert_eq!(cluster.numbers("trino"), rows(0..4000, 1));
+    cluster.ok("import logs files/logs-3 --from-block 3000");
+    assert!(refresh(&cluster, "trino") <= 1);
+    assert_eq!(cluster.json::<Value>("table trino")["stale"], Value::Array(vec![]));
+}
+
+#[test]
+fn a_total_a_stage_and_a_pruned_import_of_format_8_go_on() {
+    let cluster = left_by(8);
+    for import in ["logs", "pruned"] {
+        cluster.ok(&format!("import {import} files/logs-3 --append"));
+    }
+    cluster.ok("refresh total kept");
+    assert_eq!(cluster.ok("query --csv 'select sum(n) as n from total'").stdout, "n\n400\n");
+    assert_eq!(cluster.numbers("kept"), rows(0..4000, 5));
+    cluster.ok("publish --stage pr");
+    assert_eq!(cluster.numbers("below"), rows(0..4000, 4));
+    cluster.ok("restore --stage pr");
+    cluster.ok("refresh below");
+    assert_eq!(cluster.numbers("below"), rows(0..4000, 3));
+}
+
+fn as_numbers(column: &str) -> String {
+    format!(
+        "query --csv 'select count(*) as n from logs where to_uint256({column}) > to_uint256(1)'"
+    )
+}
+
+#[test]
+fn a_column_that_format_7_took_for_decimal_is_so_until_it_gets_another_value() {
+    let cluster = left_by(7);
+    for line in ["declare logs --complete", "restore logs"] {
+        cluster.ok(line);
+        assert_eq!(cluster.ok(&as_numbers("memo")).stdout, "n\n300\n");
+    }
+    cluster.ok("import logs files/worded-3 --append");
+    assert_eq!(cluster.ok(&as_numbers("fee")).stdout, "n\n400\n");
+    let digits = "query 'select to_uint256(memo) from logs where block_number < 3000'";
+    cluster.run(digits).exits(2).says("--decimal");
+}
+
+#[test]
+fn a_column_that_a_user_of_format_8_declared_decimal_stays_declared() {
+    let cluster = left_by(8);
+    cluster.run("import logs files/worded-3 --append").exits(2).says("is declared decimal");
+    assert_eq!(cluster.ok(&as_numbers("memo")).stdout, "n\n300\n");
+}
