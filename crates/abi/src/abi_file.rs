@@ -28,7 +28,7 @@ pub struct Item {
     pub name: String,
     /// In Solidity's syntax, or why it has none.
     pub signature: Result<String, String>,
-    /// What a function of a JSON file returns, in parentheses.
+    /// What a function returns, in parentheses.
     pub outputs: Option<String>,
 }
 

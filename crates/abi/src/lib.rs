@@ -49,7 +49,7 @@ use rebundle_model::Problem;
 
 pub use constants::{keep_wide_numbers, tokenize, tokenize_in};
 pub use leaves::Leaves;
-pub use listing::{Listed, list};
+pub use listing::{Listed, Outputs, list};
 pub use planner::PICKING;
 pub use rewrite::can_overflow;
 pub use spelling::{CANONICAL_HEX, canonical as canonical_hex};

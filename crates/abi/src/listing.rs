@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rebundle_model::Problem;
 
 use crate::abi_file::Item;
-use crate::decoder::Framing;
+use crate::decoder::{Decoder, Framing};
 use crate::signature::{Abis, Kind, parse, tidy};
 
 #[derive(Debug)]
@@ -19,30 +19,84 @@ pub struct Listed {
     /// The first four bytes of its hash.
     pub selector: [u8; 4],
     pub fields: Vec<String>,
-    /// The types that a function returns, as `decode_abi` takes them, and their fields.
-    pub outputs: Option<(String, Vec<String>)>,
+    pub outputs: Option<Outputs>,
+}
+
+/// What a function returns.
+#[derive(Debug)]
+pub struct Outputs {
+    /// As `decode_abi` takes them.
+    pub types: String,
+    layout: String,
+    pub fields: Vec<String>,
 }
 
 /// Takes the text of each file, by name. Equal items count once, with the names that the first gives its
-/// arguments. The inner error says why one cannot be decoded.
+/// arguments. An inner error says what is left out, and why.
 pub fn list(files: &[(String, String)]) -> Result<Vec<Result<Listed, String>>, Problem> {
     let mut all = Vec::<Result<Listed, String>>::new();
     for file in files {
         for item in Abis::parse(&BTreeMap::from([file.clone()]))?.into_items() {
-            let listed = of(&item).map_err(|why| format!("`{}`: {why}", item.name));
-            let is_repeat = |new: &Listed| {
-                all.iter()
-                    .flatten()
-                    .any(|it| (it.is_event, &it.layout) == (new.is_event, &new.layout))
+            let left_out = match of(&item) {
+                Ok(listed) => add(&mut all, listed, outputs(&item)).err(),
+                Err(why) => Some(why),
             };
-            if !listed.as_ref().is_ok_and(is_repeat) {
-                all.push(listed);
-            }
+            all.extend(left_out.map(|why| Err(format!("`{}`: {why}", item.name))));
         }
     }
     Ok(all)
 }
 
+fn add(
+    all: &mut Vec<Result<Listed, String>>,
+    new: Listed,
+    outputs: Result<Option<Outputs>, String>,
+) -> Result<(), String> {
+    let is_equal = |it: &Listed| (it.is_event, &it.layout) == (new.is_event, &new.layout);
+    let at = all.iter().position(|it| it.as_ref().is_ok_and(is_equal)).unwrap_or(all.len());
+    let (fields, signature) = (new.fields.clone(), new.signature.clone());
+    if at == all.len() {
+        all.push(Ok(new));
+    }
+    let first = all[at].as_mut().expect("it was found or added");
+    if are_moved(&first.fields, &fields) {
+        return Err(format!(
+            "`{signature}` has its arguments in another order, and is read as `{}`. Decode its contract by itself",
+            first.signature
+        ));
+    }
+    match (&first.outputs, outputs.map_err(|why| format!("what it returns: {why}"))?) {
+        (None, outputs) => first.outputs = outputs,
+        (Some(own), Some(its))
+            if own.layout != its.layout || are_moved(&own.fields, &its.fields) =>
+        {
+            return Err(format!(
+                "what it returns as `({})`, which is read as `({})`",
+                its.types, own.types
+            ));
+        }
+        (Some(_), _) => {}
+    }
+    Ok(())
+}
+
+/// Whether one name stands for two arguments. Other names alone are no sign of another meaning.
+fn are_moved(first: &[String], other: &[String]) -> bool {
+    first.iter().zip(other).any(|(own, its)| own != its && other.contains(own))
+}
+
+fn outputs(item: &Item) -> Result<Option<Outputs>, String> {
+    let types = item.outputs.as_deref().and_then(|it| it.strip_prefix('(')?.strip_suffix(')'));
+    let Some(types) = types.map(tidy).filter(|it| !it.is_empty()) else { return Ok(None) };
+    let parsed = parse(Kind::Values, &types)?;
+    Ok(Some(Outputs { types, layout: parsed.layout, fields: fields(parsed.decoder) }))
+}
+
+fn fields(decoder: Decoder) -> Vec<String> {
+    decoder.arguments.into_iter().map(|it| it.name).collect()
+}
+
+/// Without its outputs.
 fn of(item: &Item) -> Result<Listed, String> {
     let signature = tidy(&item.signature.clone()?);
     // A bare signature does not say which it is, and Solidity's events begin with a capital.
@@ -55,17 +109,7 @@ fn of(item: &Item) -> Result<Listed, String> {
         Framing::Call { selector } => (false, selector),
         Framing::Bare => unreachable!("it is an event or a call"),
     };
-    let fields = |it: crate::decoder::Decoder| it.arguments.into_iter().map(|it| it.name).collect();
-    let written = signature.rsplit_once("returns").map(|it| it.1.trim().to_owned());
-    let types = item.outputs.clone().or(written).filter(|_| !is_event);
-    let types =
-        types.and_then(|it| Some(it.strip_prefix('(')?.strip_suffix(')')?.trim().to_owned()));
-    let outputs = types.filter(|it| !it.is_empty()).map(|types| {
-        let decoder =
-            parse(Kind::Values, &types).map_err(|why| format!("what it returns: {why}"))?.decoder;
-        Ok::<_, String>((types, fields(decoder)))
-    });
-    let (name, outputs, layout) = (item.name.clone(), outputs.transpose()?, parsed.layout);
+    let (name, layout) = (item.name.clone(), parsed.layout);
     Ok(Listed {
         name,
         is_event,
@@ -73,6 +117,6 @@ fn of(item: &Item) -> Result<Listed, String> {
         layout,
         selector,
         fields: fields(parsed.decoder),
-        outputs,
+        outputs: None,
     })
 }

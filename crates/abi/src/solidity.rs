@@ -36,6 +36,12 @@ pub fn signatures(text: &str) -> Result<Vec<Item>, String> {
             item.signature = item
                 .signature
                 .and_then(|it| types.write_out(&it, contract, 0).transpose().unwrap_or(Ok(it)));
+            // A type that cannot be written out refuses only the use of the outputs.
+            item.outputs =
+                item.outputs.map(|it| match types.write_out(&format!("f{it}"), contract, 0) {
+                    Ok(Some(written)) => written[1..].into(),
+                    Ok(None) | Err(_) => it,
+                });
         }
         items.push(item);
     }
@@ -156,8 +162,11 @@ fn signature(text: &str) -> Result<Option<Item>, String> {
         [name] => (None, name),
         _ => return Err(format!("`{text:.80}` is neither JSON nor a signature")),
     };
-    let text = if kind == Some(Kind::Call) { up_to_parameters(text) } else { text };
-    Ok(Some(Item { kind, name: name.into(), signature: Ok(text.into()), outputs: None }))
+    let head = up_to_parameters(text);
+    let results = text[head.len()..].rsplit_once("returns").map(|it| it.1.trim_start());
+    let outputs = results.filter(|it| it.starts_with('(')).map(|it| up_to_parameters(it).into());
+    let text = if kind == Some(Kind::Call) { head } else { text };
+    Ok(Some(Item { kind, name: name.into(), signature: Ok(text.into()), outputs }))
 }
 
 /// Of all that a file's types are written out to. A struct may hold itself, or double at each level.

@@ -1,7 +1,7 @@
 //! The SQL of the tables that `decode` makes of an ABI. Its columns have Dune's names, and its sources cryo's.
 
 use itertools::Itertools;
-use rebundle_abi::Listed;
+use rebundle_abi::{Listed, Outputs};
 use rebundle_model::schema::PARTITION_FIELD;
 
 /// Each table is written as SQL names it.
@@ -68,18 +68,17 @@ fn sql(item: &Listed, sources: &Sources) -> String {
     let mut columns = vec![(format!("to_address(s.{address})"), "contract_address".to_owned())];
     let mut add =
         |value: &str, name: &str| columns.push((value.to_owned(), format!("{kind}_{name}")));
-    // Bytes, whether the source has those or hex text.
-    let hash = "unhex(hex(s.transaction_hash))";
+    let (hash, mut joins) = (&hash_in("s"), String::new());
     if item.is_event {
         add(hash, "tx_hash");
         add("s.log_index", "index");
     } else {
-        add("s.error IS NULL", "success");
+        add("s.error IS NULL AND u.frame IS NULL", "success");
+        joins += &undone_calls(from, &text(&item.signature));
         add(hash, "tx_hash");
         add("s.trace_address", "trace_address");
     }
     add("s.block_number", "block_number");
-    let mut joins = String::new();
     if let Some(blocks) = &sources.blocks {
         add("to_timestamp_seconds(b.timestamp)", "block_time");
         joins += &format!("\nLEFT JOIN {blocks} b ON b.block_number = s.block_number");
@@ -87,13 +86,15 @@ fn sql(item: &Listed, sources: &Sources) -> String {
     if let Some(transactions) = &sources.transactions {
         add("to_address(t.from_address)", "tx_from");
         add("to_address(t.to_address)", "tx_to");
+        // Some nodes number transactions otherwise in their logs than in their blocks.
         joins += &format!(
-            "\nLEFT JOIN {transactions} t ON t.block_number = s.block_number AND t.transaction_index = s.transaction_index"
+            "\nLEFT JOIN {transactions} t ON t.block_number = s.block_number AND {} = {hash}",
+            hash_in("t")
         );
     }
     let mut arguments =
         item.fields.iter().map(|it| (format!("e[{}]", text(it)), it.clone())).collect_vec();
-    if let Some((types, fields)) = &item.outputs {
+    if let Some(Outputs { types, fields, .. }) = &item.outputs {
         decoded += &format!(
             ",\n        decode_abi({}, CASE WHEN error IS NULL THEN result_output END) AS o",
             text(types)
@@ -123,6 +124,37 @@ fn sql(item: &Listed, sources: &Sources) -> String {
     let listed = listed_columns(&columns);
     format!(
         "-- rebundle: --dialect default --block-column {kind}_block_number\nSELECT\n{listed}\nFROM (\n    SELECT *, {decoded}\n    FROM {from}\n) s{joins}\nWHERE e IS NOT NULL{wanted}\n"
+    )
+}
+
+/// Bytes, whether the table has those or hex text.
+fn hash_in(table: &str) -> String {
+    format!("unhex(hex({table}.transaction_hash))")
+}
+
+/// A trace's address in any spelling, such as `0_12` or `[0, 12]`, as `.0.12.`. A transaction's own is `.`.
+fn frame_in(table: &str) -> String {
+    format!(
+        "regexp_replace(concat('.', CAST({table}.trace_address AS TEXT), '.'), '[^0-9]+', '.', 'g')"
+    )
+}
+
+/// Joins as `u` the calls that a caller's revert has undone. A trace has an error only in the frame that failed.
+fn undone_calls(traces: &str, signature: &str) -> String {
+    let ([hash, failed_hash, own_hash], [frame, failed_frame, own_frame]) =
+        (["c", "f", "s"].map(hash_in), ["c", "f", "s"].map(frame_in));
+    format!(
+        "
+LEFT JOIN (
+    SELECT DISTINCT c.block_number, {hash} AS hash,
+        {frame} AS frame
+    FROM {traces} c
+    JOIN {traces} f ON f.block_number = c.block_number AND {failed_hash} = {hash}
+    WHERE f.error IS NOT NULL AND decode_call({signature}, c.action_input) IS NOT NULL
+      AND starts_with({frame},
+                      {failed_frame})
+) u ON u.block_number = s.block_number AND u.hash = {own_hash}
+    AND u.frame = {own_frame}"
     )
 }
 

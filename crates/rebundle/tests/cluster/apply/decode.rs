@@ -151,3 +151,111 @@ fn a_factory_and_its_children_are_decoded_from_bytes_and_from_hex_text() {
     assert_eq!(again.json::<Value>()["written"].as_array().unwrap().len(), 4);
     assert_eq!(std::fs::read_to_string(cluster.path("p/pair_evt_sync.sql")).unwrap(), edited);
 }
+
+fn import(cluster: &Cluster, table: &str, columns: &str, rows: &[String]) {
+    let sql =
+        format!("select 5 as block_number, * from (values ({})) t({columns})", rows.join("), ("));
+    write_query(cluster, &format!("{table}/x__0_to_999"), &sql);
+    cluster.ok(&format!("import {table} {table}"));
+}
+
+fn word(number: u8) -> String {
+    format!("unhex('{number:064x}')")
+}
+
+#[test]
+fn a_log_gets_the_transaction_with_its_hash_whatever_their_indexes() {
+    let cluster = Cluster::start("");
+    let log = |it| format!("0, {it}, {}, '{}', event_topic('Paused()')", word(it), address(1));
+    let columns = "transaction_index, log_index, transaction_hash, address, topic0, topic1, topic2, topic3, data";
+    import(&cluster, "logs", columns, &[1, 2].map(|it| log(it) + &", null::bytea".repeat(4)));
+    let sent = |it| format!("0, hex({}), '{}', '{}'", word(it), address(it), address(1));
+    let columns = "transaction_index, transaction_hash, from_address, to_address";
+    import(&cluster, "transactions", columns, &[1, 2].map(sent));
+    cluster.write("c.json", r#"["event Paused()"]"#);
+    cluster.ok("decode c.json --out p --transactions transactions");
+    cluster.ok("apply p");
+    assert_eq!(
+        cluster.json::<Value>(
+            "query 'select evt_index as i, evt_tx_from as s from c_evt_paused order by 1'"
+        ),
+        json!([{"i": 1, "s": address(1)}, {"i": 2, "s": address(2)}])
+    );
+}
+
+#[test]
+fn a_call_that_a_callers_revert_undoes_is_no_success_and_a_solidity_function_has_its_outputs() {
+    let cluster = Cluster::start("");
+    let source =
+        "interface C { enum Mode { A, B } function pay(uint8 n) external returns (Mode mode); }";
+    cluster.write("c.sol", source);
+    // Each call's transaction and address, and whether it failed itself.
+    let calls: [(u8, &[u8], bool); 8] = [
+        (1, &[], false),
+        (1, &[1], true),
+        (1, &[1, 0], true),
+        (1, &[1, 0, 2], false),
+        (1, &[10], false),
+        (2, &[], true),
+        (2, &[10], false),
+        (3, &[1, 0], false),
+    ];
+    let spellings: [(&str, fn(&[u8]) -> String); 2] = [
+        ("cryo", |it| format!("'{}'", itertools::join(it, "_"))),
+        ("lists", |it| format!("{it:?}::bigint[]")),
+    ];
+    for (traces, spelt) in spellings {
+        let rows =
+            Vec::from_iter(calls.iter().enumerate().map(|(n, (hash, place, has_failed))| {
+                let input = format!("unhex(hex(call_selector('pay(uint8)')) || '{n:064x}')");
+                let error = if *has_failed { "'Reverted'" } else { "null::text" };
+                format!(
+                    "{}, {}, '{}', {input}, {}, {error}",
+                    word(*hash),
+                    spelt(place),
+                    address(1),
+                    word(1)
+                )
+            }));
+        let columns =
+            "transaction_hash, trace_address, action_to, action_input, result_output, error";
+        import(&cluster, traces, columns, &rows);
+        cluster.ok(&format!("decode c.sol --out {traces}_models/{traces} --traces {traces}"));
+        cluster.ok(&format!("apply {traces}_models"));
+        let all =
+            format!("select n, call_success, output_mode from {traces}.c_call_pay order by 1");
+        assert_eq!(
+            cluster
+                .ok(&format!("query --csv '{all}'"))
+                .stdout
+                .lines()
+                .skip(1)
+                .collect::<Vec<_>>()
+                .join(" "),
+            "0,true,1 1,false, 2,false, 3,false,1 4,true,1 5,false, 6,false,1 7,true,1"
+        );
+    }
+}
+
+#[test]
+fn what_a_later_abi_means_otherwise_is_named_as_left_out() {
+    let shell = rebundle_testkit::Shell::default();
+    let left_out = |later: &str| {
+        let first =
+            r#"["event Paid(address payer, address payee)", "function f() returns (uint8 a)"]"#;
+        shell.write("first.json", first);
+        shell.write("later.json", format!("[{later:?}]"));
+        let decoded: Value = shell.json("decode first.json later.json --out p --traces traces");
+        (decoded["written"].as_array().unwrap().len(), decoded["left_out"].to_string())
+    };
+    assert_eq!(left_out("event Paid(address from, address to)"), (2, "[]".into()));
+    assert_eq!(left_out("function f()"), (2, "[]".into()));
+    for (later, models, said) in [
+        ("event Paid(address payee, address payer)", 2, "in another order"),
+        ("function f() returns (bool a)", 2, "what it returns"),
+        ("function g() returns (Unknown)", 3, "what it returns"),
+    ] {
+        let (written, left_out) = left_out(later);
+        assert!(written == models && left_out.contains(said), "{later}: {written}, {left_out}");
+    }
+}
