@@ -205,8 +205,10 @@ impl Driver {
                 }
             }
             Action::Note(note) => {
-                if let Note::Due(table) = note {
-                    self.warehouse.make_due(table);
+                match note {
+                    Note::Due(table) => self.warehouse.make_due(table),
+                    Note::Named => self.warehouse.changed(),
+                    _ => {}
                 }
                 self.metrics.note(&note);
             }

@@ -81,7 +81,7 @@ impl Metrics {
                 (&self.runs, ("event", "refused"))
             }
             Note::Finished(..) => (&self.runs, ("event", "finished")),
-            Note::Due(_) => return,
+            Note::Due(_) | Note::Named => return,
             Note::Closed(run) => {
                 info!(%run, "closed a run");
                 (&self.runs, ("event", "closed"))

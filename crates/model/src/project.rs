@@ -31,11 +31,26 @@ pub struct Making {
     /// Those whose functions its bundles are to have. None if the recipe of some is unknown, has updates,
     /// may yet change, or reads another table than its function names.
     pub runs: Option<Vec<RunId>>,
-    /// The bundles that have a recipe, future ones too.
-    pub claimed: BundleSet,
+    /// One for each recipe.
+    pub claims: Vec<Claim>,
     /// The tables that its recipes read.
     pub inputs: Vec<TableName>,
     pub checks: Checks,
+}
+
+impl Making {
+    /// The bundles that have a recipe.
+    pub fn claimed(&self) -> BundleSet {
+        BundleSet::covering(self.claims.iter().flat_map(|it| it.bundles.ranges()).copied())
+    }
+}
+
+/// The bundles that are to have one recipe, future ones too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    /// The newest of its runs.
+    pub run: RunSeq,
+    pub bundles: BundleSet,
 }
 
 /// It changes with whatever a user does to the table of one name.
@@ -59,6 +74,17 @@ pub struct Places {
 pub struct Placing {
     pub seq: RunSeq,
     pub tables: Vec<(TableName, Option<Turn>)>,
+    /// For tables that differ from their files in nothing else, at once or after their runs.
+    pub orders: Vec<ColumnOrder>,
+}
+
+/// Gives a table's columns the order of its model's file, unless a later command has decided on the table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnOrder {
+    pub table: TableName,
+    /// That of the model's run, or of the apply if it needs none.
+    pub seq: RunSeq,
+    pub columns: Vec<String>,
 }
 
 /// Gives a model's run the number that its apply has reserved for it.
@@ -94,6 +120,9 @@ pub struct Stage {
     pub apply: RunId,
     pub seq: RunSeq,
     pub models: u64,
+    /// The `--namespace` of that apply.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub namespace: Option<String>,
     /// The place of its last publish or restore since then.
     pub switched: Option<RunSeq>,
     /// While it is published, the end of the retention of the tables that it has replaced.
@@ -128,6 +157,11 @@ impl Stage {
         self.tables.iter().map(|it| self.name.table(&it.table).expect("its apply has checked it"))
     }
 
+    /// Whether that is one of its staged names. Its namespace may hold other tables too.
+    pub fn owns(&self, name: &TableName) -> bool {
+        self.name.holds(name) && self.staged_names().any(|it| it == *name)
+    }
+
     /// None unless it has a table for this one of production.
     pub fn staged_as(&self, table: &TableName) -> Option<TableName> {
         self.tables.iter().find(|it| it.table == *table).and_then(|_| self.name.table(table).ok())
@@ -150,6 +184,37 @@ pub struct StagePlacing {
     pub stage: Stage,
     /// Its tables that match their files.
     pub kept: Vec<(TableName, Turn)>,
+    /// As in [`Scope`].
+    pub unselected: Vec<TableName>,
+}
+
+impl StagePlacing {
+    pub fn admission(&self) -> Admission {
+        let Stage { name, namespace, tables, .. } = &self.stage;
+        Admission {
+            stage: name.clone(),
+            tables: tables.iter().map(|it| it.table.clone()).collect(),
+            scope: Scope { namespace: namespace.clone(), unselected: self.unselected.clone() },
+        }
+    }
+}
+
+/// May a stage take an apply that leaves it these tables?
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Admission {
+    pub stage: StageName,
+    /// By their names in production.
+    pub tables: Vec<TableName>,
+    pub scope: Scope,
+}
+
+/// Which tables an apply to a stage speaks for. Any of them that it does not stage leaves the stage.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Scope {
+    /// Its `--namespace`.
+    pub namespace: Option<String>,
+    /// The models that its `--select` leaves out.
+    pub unselected: Vec<TableName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -23,7 +23,7 @@ use rebundle_model::refresh::{Pass, PlanQuestion};
 use rebundle_model::schema::Columns;
 use rebundle_model::state::Change;
 use rebundle_model::{Problem, ProblemKind, RunId, StageName, TableName, UserName};
-use rebundle_node::{State, Turns, now};
+use rebundle_node::{Caller, Node, State, Turns, now};
 use rebundle_scheduler_core::refresh::{self, Refresh, Steps};
 use rebundle_scheduler_core::{Command, Submission, Submitted};
 use tokio::sync::{Mutex, watch};
@@ -47,6 +47,7 @@ const HISTORY: Range<&str> = "refresh-history/".."refresh-history0";
 const ENDED_LISTED: usize = 20;
 
 pub struct Refreshes {
+    node: Node,
     core: Core,
     state: State,
     runs: Runs,
@@ -89,6 +90,16 @@ impl Machine {
     }
 }
 
+/// With the rights of this `caller`, as of now.
+pub fn question_of(caller: Caller) -> PlanQuestion {
+    let writable = match caller {
+        Caller::Operator => None,
+        Caller::Analyst { writable, .. } => Some(writable),
+        Caller::Worker | Caller::Scheduler => Some(Vec::new()),
+    };
+    PlanQuestion { writable, at: now().wall, ..PlanQuestion::default() }
+}
+
 /// A run's refusal may advise an option that a refresh does not have.
 fn name_the_command(mut problem: Problem) -> Problem {
     let is_of_a_run = |hint: &str| {
@@ -104,6 +115,7 @@ fn name_the_command(mut problem: Problem) -> Problem {
 impl Refreshes {
     /// Goes on with those that earlier terms have left.
     pub async fn recover(
+        node: Node,
         core: Core,
         state: State,
         runs: Runs,
@@ -112,6 +124,7 @@ impl Refreshes {
         let records = state.scan(refresh::UNFINISHED).await?;
         let unfinished = Default::default();
         let all = Arc::new(Self {
+            node,
             core,
             state,
             runs,
@@ -326,11 +339,15 @@ impl Refreshes {
             let planning = self.verdicts.planning().await;
             let mut writers = self.core.query(|core, _| core.writers_by_run()).await?;
             self.observe(machine).await?;
+            self.review_models(machine).await?;
+            let may_go_on = self.follow_rights(machine).await?;
             let refresh = machine.durable.borrow().clone();
             if refresh.is_stopping() {
                 drop(planning);
                 self.change(machine, |it| it.wind_up(now().wall)).await?;
-            } else if waits_for.is_empty() || waits_for.iter().any(|it| !writers.contains_key(it)) {
+            } else if may_go_on
+                && (waits_for.is_empty() || waits_for.iter().any(|it| !writers.contains_key(it)))
+            {
                 let only_new = self.heir(&refresh).map(|it| it.durable.borrow().deferred().clone());
                 let only_new = only_new.unwrap_or_default();
                 let question = PlanQuestion { only_new, ..refresh.question_beside(writers.keys()) };

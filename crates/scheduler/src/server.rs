@@ -68,8 +68,13 @@ pub async fn run(args: Args, bind_checks: BindChecks, catalog_api: OpenApi) -> a
     let runs = Runs::new(core.clone(), state.clone());
     let checker = Checker::new(launcher, node.settings().scheduler.sample_time);
     let submitter = Submitter::new(core.clone(), runs.clone(), listings, targets, checker);
-    let refreshes =
-        Refreshes::recover(core.clone(), state.clone(), runs.clone(), submitter.clone());
+    let refreshes = Refreshes::recover(
+        node.clone(),
+        core.clone(),
+        state.clone(),
+        runs.clone(),
+        submitter.clone(),
+    );
     let refreshes = refreshes.await.map_err(|error| state.explain(error))?;
     tokio::spawn(metrics::keep_current(node.clone(), core.clone()));
     tokio::spawn(crate::table_metrics::keep_current(

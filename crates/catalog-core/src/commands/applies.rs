@@ -3,10 +3,11 @@
 //! It reserves a number for each model when it is sent, however much later that model is run. So its
 //! runs are ordered against all others as if they had been sent together.
 
-use rebundle_model::project::{Later, Places, Placing, Seat, Seating, Turn};
+use rebundle_model::project::{ColumnOrder, Later, Places, Placing, Seat, Seating, Turn};
 use rebundle_model::{Problem, RunId, RunSeq, TableName, UserName};
 
-use crate::commands::reservations;
+use crate::commands::{evolution, reservations};
+use crate::guards::revisions;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
@@ -52,7 +53,7 @@ pub fn unreserved(apply: &RunId, models: u64) -> Problem {
 }
 
 /// Gives the tables that users have changed since the apply looked at them.
-pub fn place(txn: &mut Txn, Placing { seq, tables }: &Placing) -> Result<Vec<TableName>> {
+pub fn place(txn: &mut Txn, Placing { seq, tables, orders }: &Placing) -> Result<Vec<TableName>> {
     let mut moved = Vec::new();
     for (name, seen) in tables {
         fence(txn, name, *seq)?;
@@ -60,13 +61,28 @@ pub fn place(txn: &mut Txn, Placing { seq, tables }: &Placing) -> Result<Vec<Tab
             moved.push(name.clone());
         }
     }
+    orders.iter().filter(|it| !moved.contains(&it.table)).try_for_each(|it| reorder(txn, it))?;
     Ok(moved)
 }
 
-/// Keeps every submit that was sent before this `seq` off a name.
+fn reorder(txn: &mut Txn, ColumnOrder { table, seq, columns }: &ColumnOrder) -> Result<()> {
+    let Some(mut found) = load::find_table(txn, table)?.filter(|it| !it.is_import()) else {
+        return Ok(());
+    };
+    let is_undone =
+        txn.all(keys::writers_after(found.id, *seq))?.iter().any(|it| it.recipe().is_none());
+    if !is_undone && txn.find(&keys::name_seq(table))? <= Some(*seq) {
+        evolution::reorder(txn, &mut found, columns, *seq)?;
+        txn.put(keys::table(found.id), &found);
+    }
+    Ok(())
+}
+
+/// Keeps every submit that was sent before this `seq` off a name, and every edit that is on its way.
 pub(crate) fn fence(txn: &mut Txn, name: &TableName, seq: RunSeq) -> Result<()> {
     if txn.find(&keys::name_seq(name))? < Some(seq) {
         txn.put(keys::name_seq(name), &seq);
+        revisions::raise(txn, keys::name_revision(name))?;
     }
     Ok(())
 }

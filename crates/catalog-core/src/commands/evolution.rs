@@ -3,6 +3,8 @@
 //! An open only reserves field IDs. Columns appear, and 256-bit types go, in the transaction that
 //! swaps in the rows which call for it. So a run that commits nothing changes nothing. An undo
 //! takes back the columns that no rows have any more, and gives the types back.
+//!
+//! A plain run leaves their order alone. An apply gives them its file's, and the undo of its run takes that back.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,9 +12,10 @@ use std::rc::Rc;
 
 use rebundle_model::schema::{Column, ColumnKind, ColumnType};
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleSet, Problem, RunId, list_ranges};
+use rebundle_model::{BundleSet, Problem, RunId, RunSeq, list_ranges};
 
 use crate::guards::columns;
+use crate::lineage::history::History;
 use crate::state::records::{Content, Run, Schema, StepKind, Table, TableKind, Target};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
@@ -148,7 +151,7 @@ impl Makers {
         let columns = self.columns(records, content)?;
         if let Some(columns) = widened(table, &columns) {
             let since = table.version;
-            target_of(table).schemas.push(Schema { since, columns });
+            target_of(table).schemas.push(Schema { since, columns, ordered_by: None });
         }
         if content.rows() > 0 {
             // A column that the run lacks is null in its rows.
@@ -168,7 +171,7 @@ fn widened(table: &Table, columns: &[Column]) -> Option<Vec<Column>> {
 }
 
 /// Now that `run` has finished, gives each column the 256-bit type that all its rows have. After an
-/// undo it also takes back each added column that no bundle has.
+/// undo it also takes back each added column that no bundle has, and the order that an undone run gave them.
 pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> {
     let now = numbers(target_of(table).columns());
     let is_lost = |(id, own): (&i32, &Option<_>)| {
@@ -180,15 +183,22 @@ pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> 
     }
     let held = summaries::current(txn, table)?;
     let makers = load::runs(txn, held.iter().map(|it| it.maker()))?;
-    let target = target_of(table);
+    let (id, target) = (table.id, target_of(table));
     let used = makers.values().flat_map(|(maker, _)| &maker.opened.columns);
     let used: Vec<_> = used.chain(&target.schemas[0].columns).map(|it| it.id).collect();
     let mut columns = target.columns().to_vec();
     columns.retain(|it| used.contains(&it.id));
-    if is_undo && columns.len() < target.columns().len() {
-        txn.advance(table, StepKind::Columns)?;
-        let since = table.version;
-        target_of(table).schemas.push(Schema { since, columns });
+    if is_undo {
+        if target.schemas.iter().any(|it| it.ordered_by.is_some()) {
+            let mut history = History::load(txn, id)?;
+            history.take_effect(run.opened.seq);
+            let stands =
+                |it: &&Schema| it.ordered_by.is_some_and(|it| history.undoer(it).is_none());
+            let order = target.schemas.iter().rfind(stands).into_iter().chain(&target.schemas);
+            let order = Vec::from_iter(order.flat_map(|it| &it.columns).map(|it| it.id));
+            columns.sort_by_key(|column| order.iter().position(|it| *it == column.id));
+        }
+        set_columns(txn, table, columns, None)?;
     }
 
     // An empty bundle has no say in a column's type.
@@ -201,6 +211,38 @@ pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> 
         }
     }
     retype(table, |id, now| shared.get(&id).copied().unwrap_or(now));
+    Ok(())
+}
+
+/// Puts a target's columns in the order of these `names`, on the word of its last standing run up to this `seq`.
+/// Files are read by field ID, so none changes.
+pub(crate) fn reorder(
+    txn: &mut Txn,
+    table: &mut Table,
+    names: &[String],
+    seq: RunSeq,
+) -> Result<()> {
+    let history = History::load(txn, table.id)?;
+    let Some(run) = history.standing().map(|it| it.0.seq).find(|it| *it <= seq) else {
+        return Ok(());
+    };
+    let mut columns = target_of(table).columns().to_vec();
+    columns
+        .sort_by_key(|column| names.iter().position(|it| *it == column.name).unwrap_or(usize::MAX));
+    set_columns(txn, table, columns, Some(run))
+}
+
+fn set_columns(
+    txn: &mut Txn,
+    table: &mut Table,
+    columns: Vec<Column>,
+    ordered_by: Option<RunSeq>,
+) -> Result<()> {
+    if columns != target_of(table).columns() {
+        txn.advance(table, StepKind::Columns)?;
+        let since = table.version;
+        target_of(table).schemas.push(Schema { since, columns, ordered_by });
+    }
     Ok(())
 }
 

@@ -219,6 +219,12 @@ pub fn check(
         return Err(Problem::conflict(message)
             .hint("nothing was started; submit it again if you still want it"));
     }
+    // An earlier switch of a stage has replaced the table that it was checked against.
+    if let OpenKind::Function { clearance: Some(cleared), .. } = &request.kind
+        && cleared.target.is_some_and(|(id, _)| target.is_none_or(|it| it.id != id))
+    {
+        return Err(Problem::outdated(name));
+    }
     let place = Place { seq: Some(seq), on_arrival: own.on_arrival };
     if sabotaged.by(Sabotage::OrderByArrival) {
         return Ok(Place { seq: None, ..place });

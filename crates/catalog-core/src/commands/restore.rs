@@ -127,7 +127,7 @@ pub(crate) fn restore(
     data_bucket: &str,
     seen: u64,
 ) -> Result<Restored> {
-    stages::refuse_to_change(txn, name, None)?;
+    [name].into_iter().chain(other).try_for_each(|it| stages::refuse_to_change(txn, it, None))?;
     let names: Vec<_> = [name].into_iter().chain(other).map(keys::name_revision).collect();
     if other_name(txn, name)?.as_ref() != other || !revisions::claim(txn, &names, seen)? {
         return Err(Collection::Tables.changed_meanwhile(format_args!("`{name}`")));

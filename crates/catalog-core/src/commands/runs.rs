@@ -122,6 +122,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
         stages::refuse_to_change(txn, &request.target, request.seq)?;
     }
     let existing = load::find_table(txn, &request.target)?;
+    existing.iter().try_for_each(|it| stages::refuse_its_tag(it, &request.run))?;
     let is_new = existing.is_none() && matches!(request.kind, OpenKind::Function { .. });
     let undoing = plan.as_ref().map(|plan| &plan.undoing);
     let place = reservations::check(txn, request, existing.as_ref(), undoing, config.sabotaged)?;
@@ -414,7 +415,7 @@ fn create_target(
         id,
         name: request.target.clone(),
         kind: TableKind::Target(Target {
-            schemas: vec![Schema { since: version, columns }],
+            schemas: vec![Schema { since: version, columns, ordered_by: None }],
             last_field_id,
             newest_run: request.run.clone(),
             turn: 0,

@@ -1,22 +1,31 @@
-//! A stage's life. Its tables are ordinary ones, in a namespace that only its applies may change.
+//! A stage's life. Its tables are ordinary ones, which only its applies may change.
 //!
-//! A switch is the publish or the restore of each of its tables, in one transaction.
+//! It owns the tables that have the staged names in its record. No other table can get one of those while it is
+//! unpublished, and no apply adds one that is taken. Others in its namespace, made while it was published, stay
+//! their users'.
 
-use std::time::Duration;
+mod switch;
+
+use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::stages::{StageState, StageSummary};
-use rebundle_model::project::{Stage, StagePlacing, StagedTable, Switch, Versions};
-use rebundle_model::{Problem, RunSeq, StageName, TableName, UnixMillis};
+use rebundle_model::project::{Admission, Scope, Stage, StagePlacing};
+use rebundle_model::{Problem, RunId, RunSeq, StageName, TableName, UnixMillis};
 
-use crate::commands::{applies, decisions, reservations, restore, tables};
-use crate::guards::{checks, revisions};
+pub use self::switch::{CheckedSwitch, at_rest, switch};
+use crate::commands::{applies, decisions, reservations, tables};
+use crate::guards::revisions;
 use crate::state::records::{Retired, Table, TableKind};
 use crate::state::store::Typed;
+use crate::state::succession::Successor;
 use crate::state::txn::Txn;
 use crate::state::{keys, load, stages};
 use crate::{Records, Result};
+
+/// In a refusal to drop them.
+const TABLES_NAMED: usize = 10;
 
 /// A published one is forgotten once it can no longer be restored.
 pub fn list(records: &dyn Records, now: UnixMillis) -> Result<Vec<StageSummary>> {
@@ -31,22 +40,71 @@ pub fn load(records: &dyn Records, name: &StageName, now: UnixMillis) -> Result<
     })
 }
 
-/// The tables that are in a stage now. Refused if it can take no apply.
-pub fn to_apply(records: &dyn Records, name: &StageName, now: UnixMillis) -> Result<Vec<Table>> {
-    let stage = records.find(&keys::stage(name))?.filter(|it| it.is_kept(now));
-    if stage.as_ref().is_some_and(|it| it.state() == StageState::Published) {
-        return Err(Problem::conflict(format!("the stage `{name}` has been published"))
-            .hint(format!("choose another name, or first `rebundle restore --stage {name}`")));
+/// The tables that a stage has now. Refused if it cannot take this apply.
+pub fn admit(records: &dyn Records, admission: &Admission, now: UnixMillis) -> Result<Vec<Table>> {
+    let name = &admission.stage;
+    let Some(stage) = records.find(&keys::stage(name))?.filter(|it| it.is_kept(now)) else {
+        let other = load::tables(records)?.into_iter().find(|it| name.holds(&it.name));
+        return other.map_or(Ok(Vec::new()), |Table { name: other, .. }| {
+            Err(Problem::conflict(format!(
+                "`{name}` holds the table `{other}`, and so cannot be a stage"
+            ))
+            .hint("choose another name, such as `pr_12`"))
+        });
+    };
+    refuse_if_published(&stage).map_err(|it| {
+        it.hint(format!("choose another name, or first `rebundle restore --stage {name}`"))
+    })?;
+    let had = BTreeSet::from_iter(stage.staged_names());
+    for table in &admission.tables {
+        let staged = name.table(table)?;
+        if !had.contains(&staged) && load::find_table(records, &staged)?.is_some() {
+            return Err(Problem::conflict(format!(
+                "`{table}` would be staged as `{staged}`, which is a table of its own"
+            ))
+            .hint(format!(
+                "move it aside with `rebundle publish {staged} --as OTHER`, or drop it"
+            )));
+        }
     }
-    let mut all = load::tables(records)?;
-    all.retain(|it| name.holds(&it.name));
-    match all.first().filter(|_| stage.is_none()) {
-        Some(Table { name: other, .. }) => Err(Problem::conflict(format!(
-            "`{name}` holds the table `{other}`, and so cannot be a stage"
-        ))
-        .hint("choose another name, such as `pr_12`")),
-        None => Ok(all),
+    refuse_other_scope(&stage, admission)?;
+    owned(records, &stage)
+}
+
+/// An apply takes a table out of its stage only if that has no change any more, or has left the project.
+fn refuse_other_scope(stage: &Stage, Admission { tables, scope, .. }: &Admission) -> Result<()> {
+    let Scope { namespace, unselected } = scope;
+    let (staying, unselected) = (BTreeSet::from_iter(tables), BTreeSet::from_iter(unselected));
+    let is_other = |table: &TableName| {
+        stage.namespace != *namespace && namespace.as_deref() != Some(table.namespace())
+    };
+    let leaving = stage.tables.iter().map(|it| &it.table).filter(|it| !staying.contains(it));
+    let lost = leaving.filter(|it| unselected.contains(it) || is_other(it)).collect_vec();
+    let Some(first) = lost.first() else { return Ok(()) };
+    let name = &stage.name;
+    let (option, way_on) = match unselected.contains(first) {
+        true => ("--select", "select those too, or leave `--select` out"),
+        false => ("--namespace", "give each namespace a stage of its own"),
+    };
+    let more = if lost.len() > TABLES_NAMED { " and others" } else { "" };
+    let named = lost.iter().take(TABLES_NAMED).map(|it| format!("`{it}`")).join(", ");
+    Err(Problem::conflict(format!(
+        "the stage `{name}` has {named}{more}, which an apply with another `{option}` would drop"
+    ))
+    .hint(format!("{way_on}. To give them up, first `rebundle drop --stage {name}`")))
+}
+
+fn refuse_if_published(stage: &Stage) -> Result<()> {
+    if stage.state() == StageState::Published {
+        return Err(Problem::conflict(format!("the stage `{}` has been published", stage.name))
+            .hint("its tables are production's now"));
     }
+    Ok(())
+}
+
+/// Of one that is not published.
+fn owned(records: &dyn Records, stage: &Stage) -> Result<Vec<Table>> {
+    stage.staged_names().map(|it| load::find_table(records, &it)).flatten_ok().collect()
 }
 
 /// Drops all tables but those that are kept. If one of these has changed since it was judged, it drops
@@ -57,10 +115,9 @@ pub fn place(txn: &mut Txn, placing: &StagePlacing) -> Result<Vec<TableName>> {
 
 fn place_anew(
     txn: &mut Txn,
-    StagePlacing { stage, kept }: &StagePlacing,
+    placing @ StagePlacing { stage, kept, .. }: &StagePlacing,
 ) -> Result<Vec<TableName>> {
     let name = &stage.name;
-    let mut present = to_apply(txn, name, txn.now)?;
     if txn.find(&keys::stage(name))?.is_some_and(|it| it.last_command() > stage.seq) {
         return Err(overtaken(name));
     } else if txn.find(&keys::name_seq(&name.any_table()))? >= Some(stage.seq) {
@@ -69,6 +126,7 @@ fn place_anew(
         ))
         .hint("apply again if you still want it"));
     }
+    let mut present = admit(txn, &placing.admission(), txn.now)?;
     let is_kept = |table: &Table| kept.iter().any(|it| Some(it.1) == applies::turn(table));
     let has_all = present.iter().filter(|it| is_kept(it)).count() == kept.len();
     present.retain(|it| !(has_all && is_kept(it)));
@@ -86,10 +144,8 @@ pub fn drop(txn: &mut Txn, name: &StageName, seen: u64) -> Result<StageSummary> 
         return Err(Collection::Tables.changed_meanwhile(format_args!("the stage `{name}`")));
     }
     let stage = load(txn, name, txn.now)?;
-    retire(
-        txn,
-        to_apply(txn, name, txn.now).map_err(|it| it.hint("its tables are production's now"))?,
-    )?;
+    refuse_if_published(&stage)?;
+    retire(txn, owned(txn, &stage)?)?;
     stage
         .staged_names()
         .chain([name.any_table()])
@@ -98,11 +154,12 @@ pub fn drop(txn: &mut Txn, name: &StageName, seen: u64) -> Result<StageSummary> 
     Ok(stage.summary())
 }
 
-/// Nothing restores them, since an apply makes them again.
+/// Nothing restores them, since an apply makes them again. Runs that read them go on, as after a publish.
 fn retire(txn: &mut Txn, all: Vec<Table>) -> Result<()> {
-    all.iter().try_for_each(|it| tables::refuse_if_needed(txn, it))?;
+    all.iter().try_for_each(|it| tables::refuse_if_written(txn, it))?;
     for mut table in all {
         table.retired = Some(Retired { at: txn.now, successor: None });
+        txn.put(keys::successor(table.id), &Successor::Nobody);
         revisions::raise(txn, keys::name_revision(&table.name))?;
         txn.delete(keys::name(&table.name));
         txn.put(keys::table(table.id), &table);
@@ -116,10 +173,17 @@ pub(crate) fn refuse_to_change(
     name: &TableName,
     seq: Option<RunSeq>,
 ) -> Result<()> {
-    let Some(Stage { name: stage, seq: first, models, .. }) = stages::around(records, name)? else {
-        return Ok(());
+    let Some(found) = stages::of_namespace(records, name)? else { return Ok(()) };
+    let Stage { name: stage, seq: first, models, .. } = &found;
+    let is_allowed = match found.owns(name) {
+        true => seq.is_some_and(|it| (first.0 + 1..=first.0 + models).contains(&it.0)),
+        // It is somebody's table, or was until a drop that she may undo.
+        false => {
+            load::find_table(records, name)?.is_some()
+                || !records.first(keys::edits(name), 1)?.is_empty()
+        }
     };
-    if seq.is_some_and(|it| (first.0 + 1..=first.0 + models).contains(&it.0)) {
+    if is_allowed {
         return Ok(());
     }
     Err(Problem::conflict(format!(
@@ -128,140 +192,20 @@ pub(crate) fn refuse_to_change(
     .hint(format!("edit the project, and `rebundle apply PATH --stage {stage}`")))
 }
 
-/// The versions of the tables that a switch would replace, once no refresh is writing any of its tables.
-pub fn at_rest(
-    records: &dyn Records,
-    switch: &Switch,
-    now: UnixMillis,
-) -> Result<Option<Versions>> {
-    let Switch { request, seq, .. } = switch;
-    let stage = load(records, &request.stage, now)?;
-    if stage.state() == request.to {
-        return refuse_if_never_switched(&stage).map(|()| Some(Versions::new()));
-    } else if stage.last_command() > *seq || switch.apply != stage.apply {
-        return Err(overtaken(&stage.name));
-    }
-    let (mut versions, mut is_at_rest) = (Versions::new(), true);
-    for (StagedTable { table, production }, staged) in stage.tables.iter().zip(stage.staged_names())
-    {
-        let found = load::find_table(records, table)?;
-        if found.as_ref().map(applies::turn) != production.map(Some) {
-            return Err(changed_by_a_user(&stage, table));
-        }
-        for it in found.iter().chain(&load::find_table(records, &staged)?) {
-            let written = tables::refuse_if_written(records, it);
-            if tables::is_written_by_users(records, it)? {
-                written?;
-            } else {
-                is_at_rest &= crate::unless_unreadable(written)?.is_ok();
-            }
-        }
-        versions.extend(found.map(|it| (it.id, it.version)));
-    }
-    Ok(is_at_rest.then_some(versions))
-}
-
-/// One attempt at a switch, as the catalog's server has checked it.
-#[derive(Clone, Debug, PartialEq)]
-pub struct CheckedSwitch {
-    pub switch: Switch,
-    /// Those of production's tables that the stage has caught up with.
-    pub versions: Versions,
-    /// Higher after each answer that it is outdated.
-    pub attempt: u64,
-    /// What the guards that read rows have against it.
-    pub objection: Option<Problem>,
-    pub data_bucket: String,
-}
-
-/// Outdated unless production's tables are at rest, in its versions.
-pub fn switch(txn: &mut Txn, checked: &CheckedSwitch, retention: Duration) -> Result<()> {
-    let decide = |txn: &mut Txn| switch_anew(txn, checked, retention).map(|()| Vec::new());
-    decisions::once(txn, (checked.switch.seq, checked.attempt), decide).map(|_| ())
-}
-
-fn switch_anew(txn: &mut Txn, checked: &CheckedSwitch, retention: Duration) -> Result<()> {
-    let CheckedSwitch { switch, versions, objection, data_bucket, .. } = checked;
-    let (now, request) = (txn.now, &switch.request);
-    let (present, mut stage) = (at_rest(txn, switch, now)?, load(txn, &request.stage, now)?);
-    if stage.state() == request.to {
+/// Iceberg's readers find a run's rows under its ID, and those that a stage has published under its name.
+pub(crate) fn refuse_its_tag(table: &Table, run: &RunId) -> Result<()> {
+    let TableKind::Target(target) = &table.kind else { return Ok(()) };
+    if target.published_as.as_ref().is_none_or(|(stage, _)| stage.as_str() != run.as_str()) {
         return Ok(());
-    } else if present.as_ref() != Some(versions) {
-        return Err(Problem::outdated(&stage.name.any_table()));
-    } else if let Some(objection) = objection {
-        return Err(objection.clone());
     }
-    // On top of `txn`, so that a refusal of one table leaves all as they were.
-    let in_flight = Default::default();
-    let mut inner = Txn::new(now, &*txn, &in_flight);
-    let names =
-        stage.tables.iter().map(|it| it.table.clone()).zip(stage.staged_names()).collect_vec();
-    stage.switched = Some(switch.seq);
-    if request.to == StageState::Published {
-        stage.published_until = Some(now + retention);
-        inner.put(keys::stage(&stage.name), &stage);
-    }
-    for ((name, staged), own) in names.iter().zip(&mut stage.tables) {
-        match request.to {
-            StageState::Published => publish(&mut inner, (staged, name), switch)?,
-            StageState::Staged => {
-                let seen = load::revision(&inner)?;
-                restore::restore(&mut inner, name, Some(staged), data_bucket, seen)?;
-            }
-        }
-        own.production = load::find_table(&inner, name)?.as_ref().and_then(applies::turn);
-    }
-    stage.published_until = stage.published_until.filter(|_| request.to == StageState::Published);
-    revisions::raise(&mut inner, keys::stage_revision(&stage.name))?;
-    inner.put(keys::stage(&stage.name), &stage);
-    let changes = inner.finish();
-    txn.absorb(changes);
-    Ok(())
-}
-
-fn publish(txn: &mut Txn, (staged, name): (&TableName, &TableName), switch: &Switch) -> Result<()> {
-    let (replaced, seen) = (load::find_table(txn, name)?, load::revision(txn)?);
-    let mut table = restore::logging(txn, name, Some(staged), |txn| {
-        tables::publish(txn, staged, name.clone(), switch.request.allow_shrink, seen)
-    })?;
-    // Its file has all of its checks.
-    replaced.iter().for_each(|it| checks::disinherit(&mut table, it));
-    if let TableKind::Target(target) = &mut table.kind {
-        target.published_as = Some((switch.request.stage.clone(), table.version));
-    }
-    txn.make_due(&mut table);
-    txn.put(keys::table(table.id), &table);
-    Ok(())
-}
-
-fn refuse_if_never_switched(Stage { name, switched, .. }: &Stage) -> Result<()> {
-    switched.map(|_| ()).ok_or_else(|| {
-        Problem::conflict(format!("the stage `{name}` has not been published"))
-            .hint(format!("`rebundle drop --stage {name}` removes it"))
-    })
+    Err(Problem::conflict(format!(
+        "`{run}` tags the snapshot of `{}` that the stage of that name has published",
+        table.name
+    ))
+    .hint("choose another `--id`, or leave it out"))
 }
 
 fn overtaken(name: &StageName) -> Problem {
     Problem::conflict(format!("the stage `{name}` has had a later apply, publish or restore"))
         .hint("`rebundle stages` shows it; repeat this if you still want it")
-}
-
-fn changed_by_a_user(stage: &Stage, table: &TableName) -> Problem {
-    let name = &stage.name;
-    let (since, hint) = match stage.state() {
-        StageState::Staged => (
-            "applied or restored",
-            format!(
-                "merge that change into the project, and `rebundle apply PATH --stage {name}` again"
-            ),
-        ),
-        StageState::Published => (
-            "published",
-            "apply the earlier files, in a new stage if they are to switch together".into(),
-        ),
-    };
-    Problem::conflict(format!(
-        "a user has changed or made `{table}` since the stage `{name}` was {since}"
-    ))
-    .hint(hint)
 }

@@ -147,6 +147,7 @@ pub(crate) fn input(records: &dyn Records, pin: &TablePin, request: &Open) -> Re
         && source.name.namespace() == target.namespace();
     let input = |marks: MarkMap, ancestry| Input {
         is_staged,
+        reordered_in: source.reordered_in(pin.version),
         name: pin.name.clone(),
         id: pin.id,
         version: pin.version,

@@ -381,6 +381,11 @@ impl<'a> Sources<'a> {
         if (now.id, now.version) == (input.id, input.version) {
             return Ok(BundleSet::default());
         }
+        // SQL sees the order of columns through `*`. The digests below know only that in which runs wrote them.
+        let orders = [input.reordered_in, now.reordered_in(now.version)];
+        if orders != [None, None] && (now.id != input.id || orders[0] != orders[1]) {
+            return Ok(bundles.clone());
+        }
         let present = &*self.marks.get(&now.id, || inputs::marks(self.records, now))?;
         let suspect =
             if now.id == input.id { dependence.changed(present) } else { bundles.clone() };

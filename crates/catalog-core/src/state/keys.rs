@@ -146,6 +146,10 @@ pub fn name(name: &TableName) -> Key<TableId> {
     key(format!("name/{name}"))
 }
 
+pub fn names() -> Keys<TableId> {
+    under("name")
+}
+
 pub fn edit(name: &TableName, edit: &LoggedEdit) -> Key<LoggedEdit> {
     key(format!("edit/{name}/{:020}-{:020}", edit.revision, edit.at.0))
 }

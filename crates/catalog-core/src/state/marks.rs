@@ -40,6 +40,9 @@ pub struct Input {
     /// The run and this table were in a stage, in which the table stood for `name`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_staged: bool,
+    /// The last version by then in which its columns had changed places.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reordered_in: Option<TableVersion>,
 }
 
 /// In block order. A bundle that the table lacks has no mark.

@@ -13,6 +13,8 @@ pub enum Note {
     Finished(RunId, TableId),
     /// The table's Iceberg metadata is to be written.
     Due(TableId),
+    /// Some name has gone to another table, or to none.
+    Named,
     Closed(RunId),
     Recorded(JobId, Outcome),
     Rejected(JobId, String),

@@ -23,6 +23,8 @@ pub enum Successor {
     /// Whatever has the name under which it was dropped, until a publish takes that table to another.
     /// With the revision of the drop, if that is known.
     Name(TableName, Option<u64>),
+    /// Its stage has retired it, and whatever takes its staged name has nothing to do with it.
+    Nobody,
 }
 
 impl Successor {
@@ -105,6 +107,7 @@ impl<'a> Successions<'a> {
                 Entry::Vacant(place) => place.insert(step(records, id)?),
             };
             match &*step {
+                (Some(Successor::Nobody), _) => return Ok(None),
                 (Some(Successor::Name(name, _)), _)
                     if name != read_as && made_way(records, &line, read_as, name)? =>
                 {

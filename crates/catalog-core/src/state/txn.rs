@@ -125,6 +125,9 @@ impl<'a> Txn<'a> {
         let now = self.now;
         self.put(keys::last_write(), &now);
         self.close_pages();
+        if self.writes.range(Range::from(keys::names())).next().is_some() {
+            self.note(Note::Named);
+        }
         (self.writes, self.notes)
     }
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rebundle_catalog_core::records::{Offer, Table};
 use rebundle_catalog_core::{
-    Action, Answer, Catalog, CheckId, Command, Config, Edit, Event, LongRead, Lookup, PagedImport,
-    Peer, Records, Result, Sighting, collect, read,
+    Action, Answer, Catalog, CheckId, Command, Config, Edit, Event, LongRead, Lookup, Note,
+    PagedImport, Peer, Records, Result, Sighting, collect, read,
 };
 use rebundle_model::api::tables::{Import, TableContent};
 use rebundle_model::catalog_link::{
@@ -104,6 +104,7 @@ pub struct Harness {
     /// Of the functions that are redone.
     pub other_digests: Vec<String>,
     pub replies: Vec<ReplyBody>,
+    pub notes: Vec<Note>,
     answers: Vec<Result<Answer>>,
     writes: VecDeque<(Ticket, Vec<Change>)>,
     checks: VecDeque<(CheckId, Vec<Lookup>)>,
@@ -132,6 +133,7 @@ impl Harness {
             long_reads: Vec::new(),
             other_digests: Vec::new(),
             replies: Vec::new(),
+            notes: Vec::new(),
             answers: Vec::new(),
             writes: VecDeque::new(),
             checks: VecDeque::new(),
@@ -169,7 +171,7 @@ impl Harness {
                     Action::LongRead(read) => self.long_reads.push(read),
                     Action::Reply(_, reply) => self.replies.push(reply.body),
                     Action::Answer(_, answer) => self.answers.push(answer),
-                    Action::Note(_) => {}
+                    Action::Note(note) => self.notes.push(note),
                 }
             }
             next = self.finish_check().or_else(|| self.finish_write());

@@ -1,10 +1,12 @@
 //! The scheduler's requests about a stage may come twice, and late.
 
 use rebundle_catalog_core::stages::{self, CheckedSwitch};
-use rebundle_catalog_core::{Answer, Command, Edit, read};
+use rebundle_catalog_core::{Answer, Command, Edit, Note, read};
 use rebundle_model::api::stages::{StageState, SwitchRequest};
+use rebundle_model::catalog_link::Commit;
 use rebundle_model::project::{Seating, Stage, StagePlacing, StagedTable, Switch};
 use rebundle_model::{Problem, ProblemKind, RunSeq};
+use uuid::Uuid;
 
 use crate::harness::{DATA_BUCKET, Harness, columns, committed, id};
 
@@ -24,18 +26,20 @@ fn placing(catalog: &mut Harness, apply: &str) -> StagePlacing {
         apply: id(apply),
         seq: reserve(catalog, apply, 1),
         models: 1,
+        namespace: None,
         switched: None,
         published_until: None,
         tables: vec![StagedTable { table: id("dex.t"), production: None }],
     };
-    StagePlacing { stage, kept: Vec::new() }
+    StagePlacing { stage, kept: Vec::new(), unselected: Vec::new() }
 }
 
 fn place(catalog: &mut Harness, placing: &StagePlacing) -> Result<Answer, Problem> {
     catalog.command(Command::PlaceStage(placing.clone().into()))
 }
 
-fn build(catalog: &mut Harness, apply: &str) -> StagePlacing {
+/// With the commit that its one run has yet to make.
+fn open(catalog: &mut Harness, apply: &str) -> (StagePlacing, Commit) {
     let placing = placing(catalog, apply);
     place(catalog, &placing).unwrap();
     let (run, seq) = (&format!("{apply}-t"), RunSeq(placing.stage.seq.0 + 1));
@@ -44,9 +48,13 @@ fn build(catalog: &mut Harness, apply: &str) -> StagePlacing {
     let mut open = catalog.submit(run, STAGED, 0..1, columns(), &[]);
     open.seq = Some(seq);
     catalog.try_open(&open).unwrap();
-    let commit = catalog.stage(&format!("{run}.0.0"), 5);
+    (placing, catalog.stage(&format!("{run}.0.0"), 5))
+}
+
+fn build(catalog: &mut Harness, apply: &str) -> StagePlacing {
+    let (placing, commit) = open(catalog, apply);
     assert_eq!(catalog.commit(&commit), committed(5));
-    catalog.close(run);
+    catalog.close(&format!("{apply}-t"));
     placing
 }
 
@@ -89,12 +97,11 @@ fn no_placing_that_was_sent_before_a_drop_brings_the_stage_back() {
 #[test]
 fn a_refused_placing_stays_refused() {
     let mut catalog = Harness::new();
-    build(&mut catalog, "first");
-    let reader = catalog.submit("reader", "u", 0..1, columns(), &[STAGED]);
-    catalog.try_open(&reader).unwrap();
+    let commit = open(&mut catalog, "first").1;
     let second = placing(&mut catalog, "second");
     let refusal = place(&mut catalog, &second).unwrap_err();
-    catalog.close("reader");
+    assert_eq!(catalog.commit(&commit), committed(5));
+    catalog.close("first-t");
     assert_eq!(place(&mut catalog, &second), Err(refusal));
     assert_eq!(catalog.rows(STAGED), [(0, 5)]);
 }
@@ -143,5 +150,40 @@ fn a_copy_of_a_switch_succeeds_and_changes_nothing_whatever_has_come_since() {
             switch(&mut catalog, copy).unwrap();
             assert_eq!(names(&catalog), [STAGED]);
         }
+    }
+}
+
+#[test]
+fn every_switch_says_that_names_have_changed() {
+    let mut catalog = Harness::new();
+    build(&mut catalog, "first");
+    for to in [StageState::Published, StageState::Staged] {
+        let checked = switching(&mut catalog, to);
+        catalog.notes.clear();
+        switch(&mut catalog, &checked).unwrap();
+        assert!(catalog.notes.contains(&Note::Named), "{to}");
+    }
+}
+
+#[test]
+fn the_upgrade_leaves_no_successor_to_a_table_that_a_stage_has_retired() {
+    for is_purged in [false, true] {
+        let mut catalog = Harness::new();
+        build(&mut catalog, "first");
+        catalog.edit(Edit::DropStage(id("pr"))).unwrap();
+        let records = &mut catalog.state.records;
+        let recorded = Vec::from_iter(records.extract_if(.., |it, _| it.starts_with("successor/")));
+        let [(key, nobody)] = &recorded[..] else { panic!("{recorded:?}") };
+        // An ordinary table that was dropped before drops were numbered.
+        let (other, by_name) =
+            (format!("successor/{}", Uuid::from_u128(7)), br#"{"name":["t",null]}"#);
+        records.insert(other.clone(), by_name.into());
+        if is_purged {
+            records.retain(|it, _| !it.starts_with("table/"));
+            records.insert(key.clone(), format!(r#"{{"name":["{STAGED}",null]}}"#).into());
+        }
+        ["retired-stages", "purged-stages"].into_iter().for_each(|it| catalog.migrate(it));
+        assert_eq!(catalog.state.records.get(key), Some(nobody));
+        assert_eq!(catalog.state.records[&other], by_name);
     }
 }

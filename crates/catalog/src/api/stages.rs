@@ -8,7 +8,7 @@ use rebundle_catalog_core::{Answer, Command, Edit, Result, stages};
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::stages::{StageDetail, StageState, StageSummary};
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::project::{Stage, StagePlacing, Switch, Versions};
+use rebundle_model::project::{Admission, Stage, StagePlacing, Switch, Versions};
 use rebundle_model::{Problem, StageName, TableName};
 use rebundle_node::http::{Json, Path, Revision};
 use rebundle_node::link::STAGES_PATH;
@@ -55,7 +55,7 @@ pub async fn drop_stage(
     Path(name): Path<StageName>,
     revision: Revision,
 ) -> ApiResult<StageSummary> {
-    caller.require_write(&name.any_table())?;
+    caller.require_stage(&name)?;
     let seen = revision.require(&Collection::Tables.source())?;
     bearer.caller().await?;
     match shared.inbox.command(Command::Edit(Edit::DropStage(name), seen)).await? {
@@ -86,11 +86,13 @@ async fn find(
 async fn admit(
     State(shared): State<Shared>,
     caller: Caller,
-    Json(name): Json<StageName>,
+    Json(admission): Json<Admission>,
 ) -> ApiResult<()> {
     caller.require_scheduler()?;
     Ok(Json(
-        shared.read(move |records| stages::to_apply(records, &name, now().wall).map(drop)).await?,
+        shared
+            .read(move |records| stages::admit(records, &admission, now().wall).map(drop))
+            .await?,
     ))
 }
 

@@ -17,6 +17,7 @@ mod per_bundle;
 mod provenance;
 mod replacements;
 mod replayed_arms;
+mod staged_successors;
 mod successors;
 mod summaries;
 mod unverified;
@@ -72,4 +73,6 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("meanings-of-writers", "writer/", meanings::of_writer),
     Migration::new("meanings-of-remakes", "remake/", meanings::of_remake),
     Migration::new("guessed-decimals", "table/", guessed_decimals::withdraw),
+    Migration::new("retired-stages", "table/", staged_successors::of_retained),
+    Migration::new("purged-stages", "successor/", staged_successors::of_purged),
 ];

@@ -31,6 +31,9 @@ pub struct ApplyRequest {
     /// Only these models, all below them, and the inputs of all those. Empty means every model.
     #[serde(default)]
     pub select: Vec<TableName>,
+    /// The one that the whole project was put in, if any. A stage holds one project in one namespace.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub namespace: Option<String>,
     /// Each goes to the models that use it, in the place of their own.
     #[serde(default)]
     pub params: BTreeMap<String, String>,

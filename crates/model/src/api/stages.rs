@@ -83,7 +83,7 @@ impl StageName {
         table.namespace() == self.as_str()
     }
 
-    /// A name that only the right to write all of its namespace covers.
+    /// The name under which the catalog orders the commands on all of it.
     pub fn any_table(&self) -> TableName {
         TableName::new(self.as_str(), "_").expect("both are names")
     }

@@ -16,7 +16,7 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::connection::Secret;
-use crate::{Problem, TableName, UnixMillis, UserName};
+use crate::{Problem, StageName, TableName, UnixMillis, UserName};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -83,6 +83,15 @@ impl TablePattern {
             Self::Prefix { namespace, start } => {
                 table.namespace() == namespace && table.name().starts_with(start)
             }
+        }
+    }
+
+    /// Whether it matches every name in the namespace of this `stage`.
+    pub fn covers(&self, stage: &StageName) -> bool {
+        match self {
+            Self::Any => true,
+            Self::Exact(_) => false,
+            Self::Prefix { namespace, start } => namespace == stage.as_str() && start.is_empty(),
         }
     }
 }

@@ -12,7 +12,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use rebundle_model::api::users::TablePattern;
 use rebundle_model::connection::{KeyPair, Secret, StoreAccess};
-use rebundle_model::{Problem, ProblemKind, TableName, UserName};
+use rebundle_model::{Problem, ProblemKind, StageName, TableName, UserName};
 use serde::{Deserialize, Serialize};
 
 use self::directory::Account;
@@ -67,6 +67,20 @@ impl Caller {
         Err(Problem::new(ProblemKind::Forbidden, message).hint(hint))
     }
 
+    /// The right to write every table that a `stage` could have.
+    pub fn require_stage(&self, stage: &StageName) -> Result<(), Problem> {
+        match self {
+            Self::Operator => Ok(()),
+            Self::Analyst { writable, .. } if writable.iter().any(|it| it.covers(stage)) => Ok(()),
+            _ => {
+                let message = format!("`{}` may not write `{stage}.*`", self.name());
+                Err(Problem::new(ProblemKind::Forbidden, message).hint(
+                    "a stage needs the right to all of its namespace; ask the operator for it",
+                ))
+            }
+        }
+    }
+
     /// The operator or an analyst.
     pub fn require_user(&self) -> Result<(), Problem> {
         self.require(matches!(self, Self::Operator | Self::Analyst { .. }), "a user")
@@ -102,6 +116,13 @@ impl<S: Send + Sync> FromRequestParts<S> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
         Ok(Bearer::from_request_parts(parts, &()).await?.caller().await?)
+    }
+}
+
+impl Node {
+    /// Whether some token is still this `caller`'s, with these rights.
+    pub async fn knows(&self, caller: &Caller) -> Result<bool, Problem> {
+        self.directory().has(caller).await
     }
 }
 

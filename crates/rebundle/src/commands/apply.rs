@@ -77,6 +77,7 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
     let Project { request, seeds } = project::read(&args.path, namespace, args.dialect)?;
     let request = ApplyRequest {
         select: args.select.iter().map(table).collect::<Result<_, _>>()?,
+        namespace: namespace.map(Into::into),
         params: distinct_params(args.param)?,
         allow_shrink: args.allow_shrink,
         stage: args.stage,

@@ -46,7 +46,7 @@ fn three_levels(options: &str, bundles: u64) -> Cluster {
 }
 
 /// One row in each block.
-fn append(cluster: &Cluster, table: &str, start: u64, end: u64) {
+pub fn append(cluster: &Cluster, table: &str, start: u64, end: u64) {
     let file = format!("{table}{end}.parquet");
     let rows = format!("select value as block_number, value as n from range({start}, {end})");
     cluster.ok(&format!("query '{rows}' --out {file}"));

@@ -68,7 +68,9 @@ impl Refresh {
         let state_of = |table| seen.get(table).map(|it| it.state);
         let state = match (step, state_of(table)) {
             _ if *role == Role::Unstaged => ModelState::Done,
-            (Step::Superseded { .. }, _) => ModelState::Superseded,
+            (Step::Superseded { .. }, _) | (Step::Shared, Some(TableState::Fresh)) => {
+                ModelState::Superseded
+            }
             (Step::Failed(_), _) => ModelState::Failed,
             (_, Some(TableState::Blocked))
                 if inputs.iter().any(|it| state_of(it) == Some(TableState::Blocked)) =>

@@ -135,11 +135,13 @@ enum PassEnd {
     Pass(Problem),
     /// Its functions are not to be tried on that input again.
     Subject(Problem),
-    /// Its plan was outdated, which blocks nothing.
+    /// Its plan was outdated, which blocks nothing. Or a later run has some bundles of a model's table.
     GaveWay,
-    /// A model's run has written all of its table.
+    /// A model's run is done, and its table is yet to be reviewed.
+    Ran,
+    /// That table is what the model's file says.
     Made,
-    /// A model was not run, since a later command had decided on its table.
+    /// A later command has decided on a model's table.
     Passed { has_table: bool },
 }
 
@@ -352,6 +354,7 @@ impl Refresh {
             } else if is_behind && !std::mem::replace(&mut self.has_pinned_again, true) {
                 // A guard may object only to what an import has gained since it was pinned.
                 imports.clear();
+                self.retry_refused_models();
             } else {
                 self.end(RunState::Failed, now);
             }
@@ -408,7 +411,7 @@ impl Refresh {
             let earlier = self.runs.iter().find_map(|it| match it.end.as_ref()? {
                 PassEnd::Pass(problem) => (it.run == run).then_some(problem),
                 PassEnd::Subject(problem) => (it.subject == subject).then_some(problem),
-                PassEnd::GaveWay | PassEnd::Made | PassEnd::Passed { .. } => None,
+                PassEnd::GaveWay | PassEnd::Ran | PassEnd::Made | PassEnd::Passed { .. } => None,
             });
             if let Some(problem) = earlier {
                 stuck.get_or_insert(problem.clone());

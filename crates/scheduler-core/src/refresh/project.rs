@@ -3,6 +3,8 @@
 //! Until its run has ended, a model stands in the catalog's plan with the inputs that its file names.
 //! So it starts once those are fresh, all below it wait, and one that fails blocks them. From then on it
 //! is a table like any other, and the apply ends as a refresh does, on one plan that finds nothing stale.
+//!
+//! A run that is done is no proof that its table has the model everywhere. So the table is looked at first.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +12,7 @@ use rebundle_model::api::apply::ModelChange;
 use rebundle_model::api::refresh::{TableRefresh, TableState};
 use rebundle_model::api::runs::{FunctionRun, RunState, RunStatus};
 use rebundle_model::api::stages::Comparison;
-use rebundle_model::project::{Placing, Seating, Turn};
+use rebundle_model::project::{ColumnOrder, Placing, Scope, Seating, Turn};
 use rebundle_model::refresh::{PlanQuestion, TablePlan};
 use rebundle_model::state::Change;
 use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, UserName, list_ranges};
@@ -36,6 +38,9 @@ pub struct Project {
     /// For the publish or the restore of a stage.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub switching: Option<Switching>,
+    /// For an apply to a stage.
+    #[serde(default)]
+    pub scope: Scope,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -51,6 +56,23 @@ pub struct Model {
     /// As its table was when it was judged.
     pub turn: Option<Turn>,
     pub role: Role,
+    /// The order that its columns are to get, if nothing else differs from its file.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub order: Vec<String>,
+}
+
+/// What a model's table is found to be, once its run is done.
+#[derive(Clone, Debug)]
+pub enum Review {
+    /// It is what the file says.
+    Matches,
+    /// Likewise, but for the bundles in which a later run has the say.
+    Shared,
+    /// A later command has decided on all of it.
+    Superseded {
+        has_table: bool,
+    },
+    Differs(Problem),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -73,9 +95,13 @@ pub enum Role {
 pub(super) enum Step<'a> {
     Due,
     Running,
+    /// Its table is yet to be looked at.
+    Ran,
     Failed(&'a Problem),
     /// It has been run, or needs no run.
     Made,
+    /// It has been run, and a later run has the say in some bundles.
+    Shared,
     Superseded {
         has_table: bool,
     },
@@ -117,7 +143,8 @@ impl Refresh {
                 Some(None) => Step::Running,
                 Some(Some(PassEnd::Pass(why) | PassEnd::Subject(why))) => Step::Failed(why),
                 Some(Some(PassEnd::Made)) => Step::Made,
-                Some(Some(PassEnd::GaveWay)) => Step::Superseded { has_table: true },
+                Some(Some(PassEnd::Ran)) => Step::Ran,
+                Some(Some(PassEnd::GaveWay)) => Step::Shared,
                 Some(Some(PassEnd::Passed { has_table })) => {
                     Step::Superseded { has_table: *has_table }
                 }
@@ -136,7 +163,13 @@ impl Refresh {
     pub fn placing(&self) -> Option<Placing> {
         let Project { seq, models, .. } = self.project.as_ref()?;
         let own = models.iter().filter(|it| self.question.may_write(&it.table));
-        Some(Placing { seq: *seq, tables: own.map(|it| (it.table.clone(), it.turn)).collect() })
+        let orders = own.clone().filter(|it| !it.order.is_empty()).map(|it| ColumnOrder {
+            table: it.table.clone(),
+            seq: *seq,
+            columns: it.order.clone(),
+        });
+        let tables = own.map(|it| (it.table.clone(), it.turn)).collect();
+        Some(Placing { seq: *seq, tables, orders: orders.collect() })
     }
 
     /// Takes the answer. A model whose table has `moved` is no longer known to match it.
@@ -157,13 +190,13 @@ impl Refresh {
         let is_there = |name: &&TableName| {
             matches!(
                 steps.get(name),
-                None | Some(Step::Made | Step::Superseded { has_table: true })
+                None | Some(Step::Made | Step::Shared | Step::Superseded { has_table: true })
             )
         };
         let named = self.models().flat_map(|(model, step)| match step {
             Step::Made if matches!(model.role, Role::Unstaged | Role::Diff(_)) => &[],
-            Step::Made => std::slice::from_ref(&model.table),
-            Step::Due | Step::Running => &model.inputs,
+            Step::Made | Step::Shared => std::slice::from_ref(&model.table),
+            Step::Due | Step::Running | Step::Ran => &model.inputs,
             Step::Failed(_) | Step::Superseded { .. } => &[],
         });
         let mut question = self.question.clone();
@@ -187,11 +220,11 @@ impl Refresh {
         let mut left = BTreeMap::from_iter(planned.into_iter().map(|it| (it.name.clone(), it)));
         for (Model { table, inputs, .. }, step) in self.models() {
             let (inputs, work) = match step {
-                Step::Made | Step::Superseded { .. } => continue,
-                Step::Due | Step::Running => (inputs.clone(), Ok(Vec::new())),
+                Step::Made | Step::Shared | Step::Superseded { .. } => continue,
+                Step::Due | Step::Running | Step::Ran => (inputs.clone(), Ok(Vec::new())),
                 Step::Failed(why) => (Vec::new(), Err(why.clone())),
             };
-            if step == Step::Due {
+            if matches!(step, Step::Due | Step::Ran) {
                 busy.insert(table.clone());
             } else if step != Step::Running {
                 busy.remove(table);
@@ -208,18 +241,10 @@ impl Refresh {
 
     /// Begins the runs of the models whose inputs are all fresh in these `tables`.
     pub(super) fn start_models(&mut self, tables: &mut [TableRefresh]) -> Vec<Seating> {
-        let Some(Project { seq, .. }) = &self.project else { return Vec::new() };
         let states = BTreeMap::from_iter(tables.iter().map(|it| (&it.table, it.state)));
-        let is_fresh = |name| states.get(name).is_none_or(|it| *it == TableState::Fresh);
-        let (apply, user) = (&self.status.run, &self.status.user);
-        let ready = (seq.0 + 1..).zip(self.models());
-        let ready =
-            ready.filter(|(_, (it, step))| *step == Step::Due && it.inputs.iter().all(is_fresh));
-        let starts = Vec::from_iter(ready.map(|(seq, (Model { table, .. }, _))| {
-            let run = format!("{:.100}-{}", apply.as_str(), hash(&(apply, table)));
-            let (run, table) = (run.parse().expect("it is short"), table.clone());
-            Seating { run, user: user.clone(), seq: RunSeq(seq), table }
-        }));
+        let is_fresh =
+            |name: &TableName| states.get(name).is_none_or(|it| *it == TableState::Fresh);
+        let starts = self.seatings(|it, step| step == Step::Due && it.inputs.iter().all(is_fresh));
         for Seating { run, table, .. } in &starts {
             tables
                 .iter_mut()
@@ -241,6 +266,38 @@ impl Refresh {
             });
         }
         starts
+    }
+
+    /// Of the models that are `wanted`.
+    fn seatings(&self, wanted: impl Fn(&Model, Step) -> bool) -> Vec<Seating> {
+        let Some(Project { seq, .. }) = &self.project else { return Vec::new() };
+        let (apply, user) = (&self.status.run, &self.status.user);
+        let chosen = (seq.0 + 1..).zip(self.models()).filter(|(_, (it, step))| wanted(it, *step));
+        Vec::from_iter(chosen.map(|(seq, (Model { table, .. }, _))| {
+            let run = format!("{:.100}-{}", apply.as_str(), hash(&(apply, table)));
+            let (run, table) = (run.parse().expect("it is short"), table.clone());
+            Seating { run, user: user.clone(), seq: RunSeq(seq), table }
+        }))
+    }
+
+    /// The models whose runs are done, and whose tables are yet to be [reviewed](Self::review).
+    pub fn unreviewed(&self) -> Vec<Seating> {
+        self.seatings(|_, step| step == Step::Ran)
+    }
+
+    pub fn review(&mut self, run: &RunId, review: Review) {
+        let begun = self.runs.iter_mut().find(|it| it.run == *run).expect("it has been run");
+        begun.end = Some(match review {
+            Review::Matches => PassEnd::Made,
+            Review::Shared => PassEnd::GaveWay,
+            Review::Superseded { has_table } => PassEnd::Passed { has_table },
+            Review::Differs(problem) => PassEnd::Subject(problem),
+        });
+    }
+
+    /// Makes the models due again whose submits were refused.
+    pub(super) fn retry_refused_models(&mut self) {
+        self.runs.retain(|it| !(it.is_model && matches!(it.end, Some(PassEnd::Pass(_)))));
     }
 
     /// A later command has decided on the table of this `run`, which was not accepted.
@@ -284,14 +341,14 @@ fn inputs_first<'a>(
 
 impl PassEnd {
     pub(super) fn of_model(status: &RunStatus) -> Self {
-        let RunStatus { run, table, counts, .. } = status;
+        let RunStatus { run, table, .. } = status;
         let failed = |what: String| {
             let hint = format!("`rebundle status {run}` and `rebundle logs {run}` say more");
             Self::Subject(Problem::conflict(format!("run `{run}` {what}")).hint(hint))
         };
         match (status.rows_before.zip(status.rows_refused), status.errors.first()) {
-            _ if status.state == RunState::Done && counts.superseded > 0 => Self::GaveWay,
-            _ if status.state == RunState::Done => Self::Made,
+            _ if status.state == RunState::Done && status.diff.is_some() => Self::Made,
+            _ if status.state == RunState::Done => Self::Ran,
             (Some((before, after)), _) => Self::Subject(
                 Problem::conflict(format!(
                     "it would leave {after} of the {before} rows of `{table}`"

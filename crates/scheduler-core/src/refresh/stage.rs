@@ -6,7 +6,7 @@
 use rebundle_model::api::apply::ModelChange;
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::api::stages::{Comparison, StageState};
-use rebundle_model::project::{Stage, StagePlacing, StagedTable, Switch, Versions};
+use rebundle_model::project::{Scope, Stage, StagePlacing, StagedTable, Switch, Versions};
 use rebundle_model::refresh::TablePlan;
 use rebundle_model::{Problem, ProblemKind, RunId, StageName, TableName, UnixMillis};
 use serde::{Deserialize, Serialize};
@@ -41,6 +41,7 @@ impl Project {
             inputs: Vec::new(),
             turn: None,
             role: Role::Staged { of: of.clone(), production: *production },
+            order: Vec::new(),
         };
         let staged =
             tables.iter().zip(stage.staged_names()).filter(|_| to == StageState::Published);
@@ -48,7 +49,8 @@ impl Project {
         let (versions, is_asked, attempt) = Default::default();
         let switching = Switching { switch, held, versions, is_asked, attempt };
         let models = staged.map(model).collect();
-        Self { fingerprint, seq, places: 0, models, is_placed: false, switching: Some(switching) }
+        let (switching, scope) = (Some(switching), Scope::default());
+        Self { fingerprint, seq, places: 0, models, is_placed: false, switching, scope }
     }
 }
 
@@ -67,7 +69,7 @@ impl Refresh {
 
     /// For an apply to a stage, in the place of [`Self::placing`].
     pub fn stage_placing(&self) -> Option<StagePlacing> {
-        let (name, Project { seq, places, models, .. }) =
+        let (name, Project { seq, places, models, scope, .. }) =
             (self.stage()?.clone(), self.project.as_ref()?);
         let staged = models.iter().filter_map(|model| match &model.role {
             Role::Staged { of, production } => {
@@ -82,8 +84,10 @@ impl Refresh {
             .filter_map(|it| Some((it.table.clone(), it.turn?)));
         let (user, apply) = (self.status.user.clone(), self.status.run.clone());
         let (seq, models, switched, published_until) = (*seq, *places, None, None);
-        let stage = Stage { name, user, apply, seq, models, switched, published_until, tables };
-        Some(StagePlacing { stage, kept: kept.collect() })
+        let Scope { namespace, unselected } = scope.clone();
+        let stage =
+            Stage { name, user, apply, seq, models, namespace, switched, published_until, tables };
+        Some(StagePlacing { stage, kept: kept.collect(), unselected })
     }
 
     /// Takes the refusal of its placing. Unless that is for good, it will ask again.

@@ -12,8 +12,8 @@ use rebundle_scheduler_core::advice;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::refreshes::question_of;
 use super::{App, Shared};
+use crate::refreshes::question_of;
 
 pub fn routes() -> OpenApiRouter<Arc<App>> {
     OpenApiRouter::new()

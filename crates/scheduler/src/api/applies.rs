@@ -19,7 +19,6 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::fates::unless_lost;
-use super::refreshes::question_of;
 use super::runs::LONGEST_WAIT;
 use super::{App, Shared};
 use crate::driver::stopping;
@@ -53,7 +52,7 @@ async fn apply(
     let models = request.models.len() as u64;
     let seq = seq.ok_or_else(|| unreserved(&run, models))?;
     let places = Places { apply: run.clone(), user: caller.name(), seq, models };
-    let asker = (bearer, question_of(caller));
+    let asker = (bearer, caller);
     let begin = app.refreshes.clone().apply(places, asker, request, app.bind_checks);
     let begun = tokio::spawn(async move {
         let _credit = credit;
@@ -79,7 +78,7 @@ async fn switch(
 ) -> ApiResult<ApplyStatus> {
     let seq = seq.ok_or_else(|| unreserved(&run, 0))?;
     let places = Places { apply: run.clone(), user: caller.name(), seq, models: 0 };
-    let begin = app.refreshes.clone().switch(places, (bearer, question_of(caller)), request);
+    let begin = app.refreshes.clone().switch(places, (bearer, caller), request);
     tokio::spawn(begin).await.map_err(stopping)??;
     Ok(Json(status(&app, &run, Duration::ZERO, &headers).await?))
 }
@@ -108,12 +107,7 @@ async fn dry_apply(
     (caller, bearer): (Caller, Bearer),
     Json(request): Json<ApplyRequest>,
 ) -> ApiResult<DryApply> {
-    let user = caller.name();
-    let estimate = async {
-        let survey = app.submitter.survey(&user, &request, &|_| true, app.bind_checks).await?;
-        app.submitter.estimate(&user, &survey).await
-    };
-    let estimate = estimate.await;
+    let estimate = app.submitter.dry_apply(&caller, &request, app.bind_checks).await;
     // Even a refusal may quote rows.
     bearer.caller().await?;
     Ok(Json(estimate?))

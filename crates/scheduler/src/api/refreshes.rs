@@ -8,8 +8,8 @@ use rebundle_model::api::refresh::{RefreshRequest, RefreshStatus, Refreshed, Wai
 use rebundle_model::api::reservations::SubmitQuery;
 use rebundle_model::refresh::PlanQuestion;
 use rebundle_model::{Problem, RunId};
+use rebundle_node::Caller;
 use rebundle_node::http::{ApiResult, Json, Path, Query};
-use rebundle_node::{Caller, now};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -17,6 +17,7 @@ use super::fates::unless_lost;
 use super::runs::{LONGEST_WAIT, require_owner};
 use super::{App, Shared};
 use crate::driver::stopping;
+use crate::refreshes::question_of;
 
 const MAX_NAMED_TABLES: usize = 10_000;
 
@@ -110,13 +111,4 @@ fn question(caller: Caller, request: RefreshRequest) -> Result<PlanQuestion, Pro
             .hint("name a source, and set `downstream`"));
     }
     Ok(PlanQuestion { request, ..question_of(caller) })
-}
-
-pub(super) fn question_of(caller: Caller) -> PlanQuestion {
-    let writable = match caller {
-        Caller::Operator => None,
-        Caller::Analyst { writable, .. } => Some(writable),
-        Caller::Worker | Caller::Scheduler => Some(Vec::new()),
-    };
-    PlanQuestion { writable, at: now().wall, ..PlanQuestion::default() }
 }

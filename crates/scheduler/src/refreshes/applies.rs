@@ -2,21 +2,21 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_model::api::apply::ApplyRequest;
 use rebundle_model::api::runs::FunctionRun;
 use rebundle_model::project::{Places, Seating, Stage};
 use rebundle_model::refresh::PlanQuestion;
 use rebundle_model::{Problem, ProblemKind, TableName};
-use rebundle_node::now;
 use rebundle_node::users::Bearer;
-use rebundle_scheduler_core::refresh::Refresh;
-use rebundle_scheduler_core::refresh::project::{self, Project};
+use rebundle_node::{Caller, now};
+use rebundle_scheduler_core::refresh::project::{self, Project, Review};
+use rebundle_scheduler_core::refresh::{Refresh, lasts};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use tokio::time::sleep;
 
-use super::{Machine, ROUND, Refreshes, SUBMITS_AT_ONCE, name_the_command};
+use super::{Machine, ROUND, Refreshes, SUBMITS_AT_ONCE, name_the_command, question_of};
 use crate::BindChecks;
 use crate::submit::{Rehearsal, Started};
 
@@ -27,7 +27,7 @@ impl Refreshes {
     pub async fn apply(
         self: Arc<Self>,
         places: Places,
-        (bearer, mut question): (Bearer, PlanQuestion),
+        (bearer, caller): (Bearer, Caller),
         request: ApplyRequest,
         bind_checks: BindChecks,
     ) -> Result<(), Problem> {
@@ -38,15 +38,21 @@ impl Refreshes {
             |known: &Refresh| known.project().is_some_and(|it| it.fingerprint == fingerprint);
         if self.known(id, user, is_same).await?.is_none() {
             submitter.require_places(&places).await?;
-            let may_write = |it: &_| question.may_write(it);
-            let survey = submitter.survey(user, &request, &may_write, bind_checks);
-            let survey = survey.await?;
+            let survey = submitter.survey(&caller, &request, bind_checks).await?;
             let (models, functions) = survey.models();
             bearer.caller().await?;
+            let mut question = question_of(caller);
             (question.request.allow_shrink, question.stage) = (request.allow_shrink, request.stage);
-            let (seq, is_placed, switching) = (*seq, false, None);
-            let project =
-                Project { fingerprint, seq, places: places.models, models, is_placed, switching };
+            let (seq, is_placed, switching, scope) = (*seq, false, None, survey.scope);
+            let project = Project {
+                fingerprint,
+                seq,
+                places: places.models,
+                models,
+                is_placed,
+                switching,
+                scope,
+            };
             self.record(&places, question, project, (functions, survey.rehearsals)).await?;
         }
         if let Some(mut changes) = self.machine(id).map(|it| it.durable.subscribe()) {
@@ -132,7 +138,7 @@ impl Refreshes {
         machine: &Machine,
         starts: Vec<Seating>,
     ) -> Result<(), Problem> {
-        let apply = &machine.durable.borrow().status().run.clone();
+        let imports = &machine.durable.borrow().question().imports.clone();
         let each = stream::iter(starts).map(|seating| async move {
             // A submit that has begun is seen through, or its run could be accepted after the apply has ended.
             if machine.durable.borrow().is_stopping() {
@@ -143,12 +149,9 @@ impl Refreshes {
                 if let Some(staged) = staged {
                     return self.start_comparison(machine, &seating, &staged).await;
                 }
-                let key = project::function_key(apply, &seating.table);
-                let stored = self.state.get(&key).await?.unwrap_or_default();
-                let request: FunctionRun = serde_json::from_slice(&stored)
-                    .map_err(|error| self.state.undecodable(format!("{key}: {error}")))?;
+                let request = self.function(machine, &seating.table).await?;
                 let rehearsal = machine.rehearsals.lock().remove(&seating.table);
-                self.submitter.start_model(&seating, &request, rehearsal).await
+                self.submitter.start_model(&seating, &request, rehearsal, imports).await
             };
             let outcome = start.await.map_err(|it| machine.judge_model(&seating, it));
             Some((seating.run, outcome))
@@ -164,6 +167,54 @@ impl Refreshes {
             }
         };
         self.change(machine, note).await
+    }
+
+    async fn function(&self, machine: &Machine, model: &TableName) -> Result<FunctionRun, Problem> {
+        let key = project::function_key(&machine.durable.borrow().status().run, model);
+        let stored = self.state.get(&key).await?.unwrap_or_default();
+        Ok(serde_json::from_slice(&stored)
+            .map_err(|error| self.state.undecodable(format!("{key}: {error}")))?)
+    }
+
+    /// Looks at the tables of the models whose runs are done.
+    pub(super) async fn review_models(&self, machine: &Machine) -> Result<(), Problem> {
+        let ran = machine.durable.borrow().unreviewed();
+        if ran.is_empty() {
+            return Ok(());
+        }
+        let standings = &self.submitter.standings_of(&ran).await?;
+        let each = stream::iter(ran).map(|seating| async move {
+            let request = self.function(machine, &seating.table).await?;
+            let standing = standings.get(&seating.table);
+            match self.submitter.review_model(&seating, &request, standing).await {
+                Err(problem) if lasts(&problem) => Ok((seating.run, Review::Differs(problem))),
+                review => review.map(|it| (seating.run, it)),
+            }
+        });
+        let reviews: Vec<_> = each.buffer_unordered(SUBMITS_AT_ONCE).try_collect().await?;
+        let note =
+            |it: &mut Refresh| reviews.into_iter().for_each(|(run, its)| it.review(&run, its));
+        self.change(machine, note).await
+    }
+
+    /// False for an apply whose analyst has been revoked. It starts nothing more, and ends once its runs have.
+    pub(super) async fn follow_rights(&self, machine: &Machine) -> Result<bool, Problem> {
+        let analyst = {
+            let refresh = machine.durable.borrow();
+            let is_open = refresh.project().is_some() && !refresh.is_stopping();
+            let writable = refresh.question().writable.clone().filter(|_| is_open);
+            writable
+                .map(|writable| Caller::Analyst { name: refresh.status().user.clone(), writable })
+        };
+        let Some(analyst) = analyst else { return Ok(true) };
+        if self.node.knows(&analyst).await? {
+            return Ok(true);
+        } else if machine.durable.borrow().awaited().is_empty() {
+            let message = format!("its user `{}` has been revoked", analyst.name());
+            let problem = Problem::new(ProblemKind::Forbidden, message);
+            self.change(machine, |it| it.fail(problem)).await?;
+        }
+        Ok(false)
     }
 
     async fn start_comparison(

@@ -6,22 +6,21 @@ use std::time::Duration;
 use rebundle_model::api::runs::RunState;
 use rebundle_model::api::stages::{StageState, SwitchRequest};
 use rebundle_model::project::{Places, Stage, Switch, Versions};
-use rebundle_model::refresh::PlanQuestion;
 use rebundle_model::{Problem, ProblemKind, RunId};
-use rebundle_node::now;
 use rebundle_node::users::Bearer;
+use rebundle_node::{Caller, now};
 use rebundle_scheduler_core::refresh::Refresh;
 use rebundle_scheduler_core::refresh::project::Project;
 
 use super::applies::fingerprint;
-use super::{Machine, Refreshes};
+use super::{Machine, Refreshes, question_of};
 
 impl Refreshes {
     /// Not to be dropped half way.
     pub async fn switch(
         self: Arc<Self>,
         places: Places,
-        (bearer, mut question): (Bearer, PlanQuestion),
+        (bearer, caller): (Bearer, Caller),
         request: SwitchRequest,
     ) -> Result<(), Problem> {
         let (Places { apply: id, user, seq, .. }, submitter) = (&places, self.submitter.clone());
@@ -40,13 +39,9 @@ impl Refreshes {
             self.until_ended(&other).await?;
         }
         let stage: Stage = submitter.ask_about_stage("find", &request.stage).await?;
-        let names = stage.tables.iter().map(|it| it.table.clone()).chain([stage.name.any_table()]);
-        if let Some(name) = names.into_iter().find(|it| !question.may_write(it)) {
-            let name = if stage.name.holds(&name) {
-                format!("{}.*", stage.name)
-            } else {
-                name.to_string()
-            };
+        caller.require_stage(&stage.name)?;
+        if let Some(name) = stage.tables.iter().map(|it| &it.table).find(|it| !caller.may_write(it))
+        {
             return Err(Problem::new(
                 ProblemKind::Forbidden,
                 format!("`{user}` may not write `{name}`"),
@@ -56,6 +51,7 @@ impl Refreshes {
         if request.to == StageState::Published && stage.state() == StageState::Staged {
             self.require_built(&stage).await?;
         }
+        let mut question = question_of(caller);
         (question.stage, question.request.allow_shrink) =
             (Some(stage.name.clone()), request.allow_shrink);
         let switch = Switch { request, user: user.clone(), seq: *seq, apply: stage.apply.clone() };

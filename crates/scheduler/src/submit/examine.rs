@@ -80,6 +80,35 @@ impl Examined {
     }
 }
 
+/// Which versions of its sources a run is to read.
+#[derive(Clone, Copy)]
+pub(super) enum Versions<'a> {
+    Latest,
+    /// These, and the latest of all others. Outdated unless it reads one of these that is not the latest.
+    Earlier(&'a [TablePin]),
+    Planned(&'a PreparedPass),
+}
+
+impl Versions<'_> {
+    fn pin(self, described: &mut Described, request: &FunctionRun) -> Result<(), Problem> {
+        let pins = match self {
+            Self::Latest => return Ok(()),
+            Self::Planned(pass) => return pass.pin(described),
+            Self::Earlier(pins) => pins,
+        };
+        let mut outcome = Err(Problem::outdated(&request.into));
+        for source in &mut described.sources {
+            if let Some(pin) =
+                pins.iter().find(|it| it.id == source.id && it.version < source.version)
+            {
+                (*source, outcome) =
+                    (TablePin { name: source.name.clone(), ..pin.clone() }, Ok(()));
+            }
+        }
+        outcome
+    }
+}
+
 impl Submitter {
     pub(super) async fn examine(
         &self,
@@ -89,6 +118,19 @@ impl Submitter {
         submitted_at: UnixMillis,
         preview_rows: usize,
     ) -> Result<Examined, Problem> {
+        let versions = pass.map_or(Versions::Latest, Versions::Planned);
+        self.examine_at(user, request, versions, submitted_at, preview_rows).await
+    }
+
+    pub(super) async fn examine_at(
+        &self,
+        user: &UserName,
+        request: &FunctionRun,
+        versions: Versions<'_>,
+        submitted_at: UnixMillis,
+        preview_rows: usize,
+    ) -> Result<Examined, Problem> {
+        let pass = if let Versions::Planned(pass) = versions { Some(pass) } else { None };
         let place = self.unchecked.acquire_within(user, 1, Duration::ZERO).await;
         let _place = place.map_err(|_| {
             let (all, own) = MAX_UNCHECKED;
@@ -114,7 +156,7 @@ impl Submitter {
         let other_digests =
             if pass.is_none() { self.other_digests(request, &sources).await? } else { Vec::new() };
         let mut described = self.core.describe(sources, request).await?;
-        pass.iter().try_for_each(|it| it.pin(&mut described))?;
+        versions.pin(&mut described, request)?;
         request.own_checks().refuse_too_many()?;
         let checks = request.checks(&described.checks);
         checks.refuse_too_many()?;

@@ -68,6 +68,9 @@ pub struct InheritedChecks {
 pub struct Schema {
     pub since: TableVersion,
     pub columns: Vec<Column>,
+    /// An apply has put them in the order of this run's output. That lasts while the run stands.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ordered_by: Option<RunSeq>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -107,6 +110,19 @@ impl Table {
 
     pub fn retains(&self, version: TableVersion) -> bool {
         (self.oldest..=self.version).contains(&version)
+    }
+
+    /// The last version up to this one in which its columns changed places.
+    pub(crate) fn reordered_in(&self, version: TableVersion) -> Option<TableVersion> {
+        let TableKind::Target(target) = &self.kind else { return None };
+        let shared = |own: &Schema, other: &Schema| {
+            let ids = own.columns.iter().map(|it| it.id);
+            Vec::from_iter(ids.filter(|id| other.columns.iter().any(|it| it.id == *id)))
+        };
+        // Only an apply or the undo of one moves any, which spares most tables the comparison.
+        let first = target.schemas.iter().position(|it| it.ordered_by.is_some())?;
+        let mut steps = target.schemas[first - 1..].windows(2).filter(|it| it[1].since <= version);
+        steps.rfind(|it| shared(&it[0], &it[1]) != shared(&it[1], &it[0])).map(|it| it[1].since)
     }
 
     pub fn is_import(&self) -> bool {

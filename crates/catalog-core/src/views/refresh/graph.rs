@@ -68,11 +68,11 @@ impl Graph {
         let (mut others, mut left_out) = (BTreeMap::new(), Vec::new());
         if request.downstream {
             // A pull request that breaks must not fail the daily job.
-            let mut stages = records.all(keys::stages())?;
-            stages.retain(|it| it.published_until.is_none());
-            let is_staged = |table: &Table| stages.iter().any(|it| it.name.holds(&table.name));
+            let stages = records.all(keys::stages())?;
+            let unpublished = stages.iter().filter(|it| it.published_until.is_none());
+            let staged = BTreeSet::from_iter(unpublished.flat_map(|it| it.staged_names()));
             let mut tables = load::tables(records)?;
-            tables.retain(|it| is_target(it) && !is_staged(it));
+            tables.retain(|it| is_target(it) && !staged.contains(&it.name));
             others.extend(load(tables)?);
             // It finds the cycles.
             others = in_order(others).into_iter().map(|it| (it.table.id, it)).collect();

@@ -2,9 +2,9 @@
 
 use itertools::Itertools;
 use rebundle_model::api::refresh::RefreshRequest;
-use rebundle_model::project::{Making, Standing};
+use rebundle_model::project::{Claim, Making, Standing};
 use rebundle_model::refresh::PlanQuestion;
-use rebundle_model::{BundleSet, RunId, TableName};
+use rebundle_model::{RunId, TableName};
 
 use super::graph::{Graph, Node};
 use crate::commands::{applies, tables};
@@ -41,7 +41,9 @@ pub fn standings(records: &dyn Records, names: &[TableName]) -> Result<Vec<Stand
 
 fn making(records: &dyn Records, node: &Node) -> Result<Making> {
     let recipes = &node.recipes;
-    let claimed = recipes.bundles.values().chain(recipes.unknown.iter().map(|it| &it.bundles));
+    let claims =
+        recipes.bundles.iter().chain(recipes.unknown.iter().map(|it| (&it.claimed, &it.bundles)));
+    let claims = claims.map(|(recipe, its)| Claim { run: recipe[0], bundles: its.clone() });
     Ok(Making {
         turn: applies::turn(&node.table).expect("a node is a target"),
         runs: plain_runs(node).filter(|_| !recipes.bundles.is_empty()).map_or(
@@ -50,7 +52,7 @@ fn making(records: &dyn Records, node: &Node) -> Result<Making> {
                 Result::Ok((!tables::is_written_by_users(records, &node.table)?).then_some(runs))
             },
         )?,
-        claimed: BundleSet::covering(claimed.flat_map(BundleSet::ranges).copied()),
+        claims: claims.collect(),
         inputs: node.inputs().chain(node.imports()).map(|it| it.name.clone()).unique().collect(),
         checks: checks::kept(records, &node.table)?,
     })

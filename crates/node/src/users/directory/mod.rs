@@ -213,6 +213,11 @@ impl Directory {
         Ok(found.map(|(_, account)| account))
     }
 
+    pub(super) async fn has(&self, caller: &Caller) -> Result<bool, Problem> {
+        let found = self.find(|accounts| accounts.iter().find(|it| it.1.caller == *caller));
+        Ok(found.await?.is_some())
+    }
+
     /// The analyst whose own store keys these are.
     pub async fn holder_of_keys(
         &self,

@@ -1,12 +1,17 @@
 //! `apply`: a folder of models becomes the tables that a new build of it would give.
 
+mod access;
+mod columns;
 mod dbt;
 mod dbt_settings;
 mod decode;
+mod ends;
 mod faults;
 mod http;
 mod order;
+mod ownership;
 mod stages;
+mod switches;
 
 use std::fs;
 

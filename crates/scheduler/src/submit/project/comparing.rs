@@ -66,7 +66,7 @@ impl Submitter {
             };
             return Ok((all, None));
         }
-        let claimed = new.making.as_ref().map(|it| it.claimed.clone()).unwrap_or_default();
+        let claimed = new.making.as_ref().map(|it| it.claimed()).unwrap_or_default();
         let left_out = old.bundles.difference(&claimed).len();
         let removed = if left_out > 0 { old.rows } else { 0 };
         let known = Comparison {

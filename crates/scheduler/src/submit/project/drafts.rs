@@ -9,11 +9,11 @@ use rebundle_model::api::runs::FunctionRun;
 use rebundle_model::plan::{Function, Language};
 use rebundle_model::project::{Outline, OutlineQuestion, Standing};
 use rebundle_model::slot_link::QueryQuestion;
-use rebundle_model::{Problem, TableName, UserName};
+use rebundle_model::{Problem, TableName};
 use rebundle_scheduler_core::refresh::Recipe;
 
 use super::super::{Submitter, limits};
-use super::{CHECKS_AT_ONCE, unless_passing};
+use super::{CHECKS_AT_ONCE, Rights, unless_passing};
 use crate::BindChecks;
 
 /// A model that could be read.
@@ -35,13 +35,13 @@ impl Submitter {
     /// One for each of the request's `models`, against that table, or its fault.
     pub(super) async fn drafts(
         &self,
-        user: &UserName,
+        rights: Rights<'_>,
         request: &ApplyRequest,
         models: Vec<(&Model, Option<&Standing>)>,
         bind_checks: BindChecks,
     ) -> Result<Vec<Result<Draft, Problem>>, Problem> {
         let begun = models.into_iter().map(|(model, standing)| {
-            self.begin_draft(user, (request, model), standing, bind_checks)
+            self.begin_draft(rights, (request, model), standing, bind_checks)
         });
         let begun =
             stream::iter(begun.collect_vec()).buffered(CHECKS_AT_ONCE).collect::<Vec<_>>().await;
@@ -51,6 +51,7 @@ impl Submitter {
             let earlier = earlier.filter(|it| *it != run.function.text).unique().collect();
             Some(OutlineQuestion { function: sql.clone()?, earlier })
         });
+        let user = &rights.caller.name();
         let mut outlines = self.checker.outlines(user, questions.collect()).await?.into_iter();
         let finish = |draft: Result<Draft, Problem>| {
             let draft = draft?;
@@ -62,7 +63,7 @@ impl Submitter {
 
     async fn begin_draft(
         &self,
-        user: &UserName,
+        rights: Rights<'_>,
         (request, model): (&ApplyRequest, &Model),
         standing: Option<&Standing>,
         bind_checks: BindChecks,
@@ -89,15 +90,21 @@ impl Submitter {
         let runs = standing.and_then(|it| it.making.as_ref()?.runs.clone()).unwrap_or_default();
         let recipes: Vec<_> = self.runs.specs(runs).await?.iter().map(Recipe::new).try_collect()?;
         let function = &run.function;
+        let same = recipes.iter().find(|it| it.function().text == function.text);
+        if function.language == Language::Python && same.is_none() {
+            rights.require_to_load(&run.into, request.stage.as_ref())?;
+        }
         let sql = match function.language {
             Language::Sql => Some(function.clone()),
             Language::Python if !function.text.contains("SOURCE") => None,
             Language::Python => {
                 // A lock has the query, so an unchanged file need not be loaded.
-                let same = recipes.iter().find(|it| it.function().text == function.text);
                 let earlier_lock = same.and_then(Recipe::lock).cloned();
                 let question = QueryQuestion { text: function.text.clone(), earlier_lock };
-                self.checker.query(user, question).await?.map(|it| function.with_sql(&it))
+                self.checker
+                    .query(&rights.caller.name(), question)
+                    .await?
+                    .map(|it| function.with_sql(&it))
             }
         };
         Ok(Draft { run, sql, inputs: Vec::new(), recipes, is_as_before: false, params })

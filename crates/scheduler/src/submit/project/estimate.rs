@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 use itertools::Itertools;
-use rebundle_model::api::apply::{DryApply, DryModel, ModelChange};
+use rebundle_model::api::apply::{DryApply, DryModel};
 use rebundle_model::api::refresh::RefreshRequest;
 use rebundle_model::refresh::{Ask, PlanQuestion};
 use rebundle_model::{BundleSet, Problem, TableName, UserName};
@@ -15,14 +15,18 @@ use super::staging::Place;
 use super::{CHECKS_AT_ONCE, Judged, Survey};
 
 impl Submitter {
-    pub async fn estimate(&self, user: &UserName, survey: &Survey) -> Result<DryApply, Problem> {
+    pub(super) async fn estimate(
+        &self,
+        user: &UserName,
+        survey: &Survey,
+    ) -> Result<DryApply, Problem> {
         let Survey { models, standings, stage, .. } = survey;
         let refreshed =
-            models.iter().filter_map(|Judged { draft, change, place, .. }| match stage {
+            models.iter().filter_map(|judged @ Judged { draft, place, .. }| match stage {
                 Some(_) => {
                     survey.staged_as(&draft.run.into, *place).filter(|_| *place == Place::Kept)
                 }
-                None => (*change == ModelChange::Unchanged).then(|| draft.run.into.clone()),
+                None => (!judged.needs_run()).then(|| draft.run.into.clone()),
             });
         let tables = refreshed.collect();
         let request = RefreshRequest { tables, ..RefreshRequest::default() };
@@ -37,8 +41,8 @@ impl Submitter {
         let stale = BTreeMap::from_iter(plan.tables.iter().map(|it| (&it.name, it.stale)));
 
         // A sample knows which columns are read. It fails where an input is not yet what it will be.
-        let samples = models.iter().map(|Judged { draft, change, place, .. }| async move {
-            let is_run = *change != ModelChange::Unchanged && *place != Place::Kept;
+        let samples = models.iter().map(|judged @ Judged { draft, place, .. }| async move {
+            let is_run = judged.needs_run() && *place != Place::Kept;
             if is_run { self.dry_run(user, &draft.run).await.ok() } else { None }
         });
         let samples: Vec<_> =
@@ -48,11 +52,13 @@ impl Submitter {
         let mut future = BTreeMap::<&TableName, (BundleSet, bool)>::new();
         future.extend(standings.iter().map(|(name, it)| (name, (it.bundles.clone(), false))));
         let mut tables = Vec::new();
-        for (Judged { file, draft, change, place }, sample) in models.iter().zip(samples) {
+        for (judged @ Judged { file, draft, change, place, order }, sample) in
+            models.iter().zip(samples)
+        {
             let (table, inputs) = (&draft.run.into, &draft.inputs);
             let is_remade = match stage {
                 Some(_) => *place == Place::Built,
-                None => *change != ModelChange::Unchanged || inputs.iter().any(|it| future[it].1),
+                None => judged.needs_run() || inputs.iter().any(|it| future[it].1),
             };
             let staged_as = survey.staged_as(table, *place);
             let has_blocks =
@@ -82,7 +88,7 @@ impl Submitter {
                 slot_ms: draft.recipes.last().and_then(|it| it.slot_ms(bundles)),
                 staged_as,
             });
-            future.insert(table, (all, is_remade));
+            future.insert(table, (all, is_remade || !order.is_empty()));
         }
         Ok(DryApply { tables })
     }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
-use itertools::Itertools;
 use rebundle_catalog_core::columns;
 use rebundle_model::api::apply::ModelChange;
 use rebundle_model::api::runs::FunctionRun;
@@ -14,15 +13,12 @@ use rebundle_model::refresh::Ask;
 use rebundle_model::schema::{Column, Columns};
 use rebundle_model::slot_link::{Check, Checked, FootprintQuestion};
 use rebundle_model::table::{TablePin, WholeInput};
-use rebundle_model::{
-    BlockRange, BundleSet, DEFAULT_BLOCK_COLUMN, Problem, TableId, UserName, list_ranges,
-};
+use rebundle_model::{DEFAULT_BLOCK_COLUMN, Problem, TableId, UserName, list_ranges};
 use rebundle_node::now;
 use rebundle_scheduler_core::Described;
 use uuid::Uuid;
 
-use super::super::{Submitter, sample, stages, target_columns, until_current, whole};
-use super::Rehearsal;
+use super::super::{Submitter, sample, stages, target_columns, whole};
 use super::drafts::Draft;
 use super::staging::Place;
 use super::unless_passing;
@@ -37,6 +33,8 @@ pub struct Future {
     /// It has those columns already, so its files can be sampled.
     pub is_there: bool,
     pub place: Place,
+    /// The order that its columns are to get, if nothing else differs from its file. That takes no run.
+    pub order: Vec<String>,
 }
 
 impl Future {
@@ -46,7 +44,20 @@ impl Future {
             rows: standing.rows,
             is_there: true,
             place: Place::Production,
+            order: Vec::new(),
         }
+    }
+
+    /// Of a table that has its file's rows, in which the file would make these `columns`.
+    fn with_order(standing: &Standing, columns: &[Column]) -> (ModelChange, Self) {
+        let mut future = Self::of(standing);
+        let Some(order) = other_order(&standing.pin, columns) else {
+            return (ModelChange::Unchanged, future);
+        };
+        if let Some(TablePin { columns: Columns::Target(all), .. }) = &mut future.pin {
+            all.sort_by_key(|column| order.iter().position(|it| *it == column.name));
+        }
+        (ModelChange::Changed, Self { order, ..future })
     }
 }
 
@@ -68,7 +79,8 @@ impl Submitter {
         let change = if standing.is_some() { ModelChange::Changed } else { ModelChange::New };
         let rows = standing
             .map_or_else(|| inputs.iter().map(|it| it.rows).max().unwrap_or(0), |it| it.rows);
-        let unknown = Future { pin: None, rows, is_there: false, place: Place::Production };
+        let (place, order) = (Place::Production, Vec::new());
+        let unknown = Future { pin: None, rows, is_there: false, place, order };
         let Some(pins) = inputs.iter().map(|it| it.pin.clone()).collect::<Option<Vec<_>>>() else {
             return Ok((change, unknown));
         };
@@ -80,7 +92,7 @@ impl Submitter {
         if let Some((standing, _)) = matching
             && draft.recipes.iter().flat_map(|it| it.sources()).all(reads_the_same)
         {
-            return Ok((ModelChange::Unchanged, Future::of(standing)));
+            return Ok(Future::with_order(standing, draft.recipes[0].columns()));
         }
 
         let target = standing.map(|it| &it.pin);
@@ -111,13 +123,10 @@ impl Submitter {
             && run.function.language == Language::Sql
             && draft.recipes.iter().all(|it| it.has_read(&checked.columns_read, &pins))
         {
-            return Ok((ModelChange::Unchanged, Future::of(standing)));
+            return Ok(Future::with_order(standing, &checked.columns));
         }
-        let place = |column: &Column| present.iter().position(|it| it.name == column.name);
-        let ordered =
-            checked.columns.into_iter().sorted_by_key(|it| place(it).unwrap_or(usize::MAX));
         let pin = TablePin {
-            columns: Columns::Target(numbered(ordered.collect())),
+            columns: Columns::Target(numbered(checked.columns)),
             ..standing.pin.clone()
         };
         let is_there = shape(&pin) == shape(&standing.pin);
@@ -138,24 +147,6 @@ impl Submitter {
         }
         let verdict = unless_passing(self.judge(user, draft, Some(standing), inputs).await)?;
         Ok(verdict.is_ok_and(|it| it.0 == ModelChange::Unchanged))
-    }
-
-    /// The guards, for a model that reads only imports. No other can meet them before its turn.
-    pub(super) async fn rehearse(
-        &self,
-        user: &UserName,
-        run: &FunctionRun,
-    ) -> Result<Rehearsal, Problem> {
-        until_current(|| self.examine_model(user, run)).await
-    }
-
-    pub(super) async fn examine_model(
-        &self,
-        user: &UserName,
-        run: &FunctionRun,
-    ) -> Result<Rehearsal, Problem> {
-        let at = now().wall;
-        Ok(Rehearsal { at, examined: self.examine(user, run, None, at, 0).await? })
     }
 
     /// Its check, and its block column. None for a Python function whose columns only rows can show.
@@ -268,33 +259,38 @@ fn matches(draft: &Draft, standing: &Standing, making: &Making) -> bool {
     let Columns::Target(present) = &standing.pin.columns else { return false };
     draft.is_as_before
         && as_sets(making.checks.clone()) == as_sets(draft.run.own_checks())
-        && (standing.pin.is_lookup()
-            || Ask::of(&draft.run).blocks.difference(&making.claimed).is_empty())
+        && (standing.pin.is_lookup() || Ask::of(&draft.run).blocks == making.claimed())
         && draft.recipes.iter().all(|it| names(it.columns()) == names(present))
 }
 
-/// A run removes no bundle, and ends no other's claim to later ones.
-fn refuse_fewer_blocks(
+/// The names of a function's `output`, unless its `table` has them in that order.
+pub(super) fn other_order(table: &TablePin, output: &[Column]) -> Option<Vec<String>> {
+    let Columns::Target(present) = &table.columns else { return None };
+    let names = |all: &[Column]| Vec::from_iter(all.iter().map(|it| it.name.clone()));
+    Some(names(output)).filter(|it| *it != names(present))
+}
+
+/// A run removes no bundle, and ends no other's claim to one.
+pub(super) fn refuse_fewer_blocks(
     run: &FunctionRun,
     standing: &Standing,
     making: &Making,
 ) -> Result<(), Problem> {
-    let asked = Ask::of(run).blocks;
-    let start = asked.ranges().first().map_or(0, |it| it.start);
-    let onwards = BundleSet::covering([BlockRange { start, end: u64::MAX }]);
-    let beyond = standing.bundles.union(&making.claimed.intersection(&onwards)).difference(&asked);
+    let beyond = standing.bundles.union(&making.claimed()).difference(&Ask::of(run).blocks);
     if beyond.is_empty() || standing.pin.is_lookup() {
         return Ok(());
     }
     let blocks = match standing.bundles.intersection(&beyond) {
-        held if held.is_empty() => "the later blocks that it is to get".into(),
+        held if held.is_empty() => {
+            "other blocks that it is to get once its sources have them".into()
+        }
         held => format!("its blocks {}", list_ranges(held.ranges())),
     };
     Err(Problem::invalid(format!("`--blocks` leaves `{}` without {blocks}", run.into))
         .hint(WAY_TO_REPLACE))
 }
 
-const WAY_TO_REPLACE: &str =
+pub(super) const WAY_TO_REPLACE: &str =
     "that takes a new table: apply with `--stage NAME`, and then `rebundle publish --stage NAME`";
 
 fn numbered(mut all: Vec<Column>) -> Vec<Column> {

@@ -3,8 +3,10 @@
 //! - `drafts`: what each model reads, and whether its table has its function.
 //! - `graph`: the selection, and its order.
 //! - `foresight`: each model against the columns that its inputs will have.
+//! - `rights`: what its sender may do with them.
 //! - `staging`: which of them belong in a stage.
 //! - `estimate`: the dry run.
+//! - `running`: each model's submit, and the look at its table afterwards.
 //! - `comparing`: a staged table's diff.
 
 mod comparing;
@@ -12,6 +14,8 @@ mod drafts;
 mod estimate;
 mod foresight;
 mod graph;
+mod rights;
+mod running;
 mod staging;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,23 +24,24 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rebundle_model::api::apply::{ApplyRequest, Fault, MAX_MODELS, ModelChange};
+use rebundle_model::api::apply::{ApplyRequest, DryApply, Fault, MAX_MODELS, ModelChange};
 use rebundle_model::api::runs::FunctionRun;
-use rebundle_model::project::{Later, Places, Placing, Seat, Seating, Standing};
-use rebundle_model::{Problem, ProblemKind, StageName, TableName, UnixMillis, UserName};
-use rebundle_node::link::{PLACES_PATH, PLACINGS_PATH, SEATS_PATH, STAGES_PATH, STANDINGS_PATH};
+use rebundle_model::project::{Admission, Places, Placing, Scope, Standing};
+use rebundle_model::{Problem, ProblemKind, StageName, TableName, UserName};
+use rebundle_node::Caller;
+use rebundle_node::link::{PLACES_PATH, PLACINGS_PATH, STAGES_PATH, STANDINGS_PATH};
 use rebundle_scheduler_core::refresh::lasts;
 use rebundle_scheduler_core::refresh::project::{Model, Role};
-use rebundle_scheduler_core::{Command, Submission, Submitted};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::drafts::Draft;
 use self::foresight::Future;
 use self::graph::Graph;
+use self::rights::Rights;
+pub use self::running::{Rehearsal, Started};
 use self::staging::{Place, Staging};
-use super::examine::Examined;
-use super::{Submitter, until_current};
+use super::Submitter;
 use crate::BindChecks;
 
 /// A few more than the checker takes of one user.
@@ -53,13 +58,8 @@ pub struct Survey {
     standings: Standings,
     stage: Option<StageName>,
     diff: bool,
+    pub scope: Scope,
     pub rehearsals: BTreeMap<TableName, Rehearsal>,
-}
-
-/// The check of a model's submit. The submit can go by it later, as one does that was slow to arrive.
-pub struct Rehearsal {
-    at: UnixMillis,
-    examined: Examined,
 }
 
 struct Judged {
@@ -67,6 +67,15 @@ struct Judged {
     draft: Draft,
     change: ModelChange,
     place: Place,
+    /// As in [`Future::order`].
+    order: Vec<String>,
+}
+
+impl Judged {
+    /// Whether it differs from production's table in more than the order of its columns.
+    fn needs_run(&self) -> bool {
+        self.change != ModelChange::Unchanged && self.order.is_empty()
+    }
 }
 
 impl Survey {
@@ -82,18 +91,18 @@ impl Survey {
         };
         let turn = |name: &TableName| Some(self.standings.get(name)?.making.as_ref()?.turn);
         let (mut models, mut diffs, mut functions) = (Vec::new(), Vec::new(), Vec::new());
-        for Judged { file, draft, change, place } in &self.models {
+        for judged @ Judged { file, draft, change, place, order } in &self.models {
             let (of, table) = (draft.run.into.clone(), named(&draft.run.into));
             let (role, is_due) = match (&self.stage, place) {
-                (None, _) => (Role::Own, *change != ModelChange::Unchanged),
+                (None, _) => (Role::Own, judged.needs_run()),
                 (_, Place::Production) => (Role::Unstaged, false),
                 _ => {
                     (Role::Staged { production: turn(&of), of: of.clone() }, *place == Place::Built)
                 }
             };
             let (file, inputs) = (file.clone(), draft.inputs.iter().map(named).collect());
-            let model =
-                Model { file, change: *change, is_due, inputs, turn: turn(&table), role, table };
+            let (turn, order) = (turn(&table), order.clone());
+            let model = Model { file, change: *change, is_due, inputs, turn, role, table, order };
             if self.diff && *place != Place::Production {
                 let (inputs, role) = (vec![model.table.clone()], Role::Diff(Default::default()));
                 diffs.push(Model { table: of, is_due: true, inputs, role, ..model.clone() });
@@ -112,28 +121,40 @@ impl Survey {
     }
 }
 
-/// What has become of a model's submit.
-pub enum Started {
-    Accepted,
-    Superseded { has_table: bool },
-}
-
 impl Submitter {
-    /// A new or changed model is a fault unless one `may_write` its table.
+    /// A new or changed model is a fault unless the sender may write its table.
     pub async fn survey(
         &self,
-        user: &UserName,
+        caller: &Caller,
         request: &ApplyRequest,
-        may_write: &(dyn Fn(&TableName) -> bool + Sync),
         bind_checks: BindChecks,
     ) -> Result<Survey, Problem> {
+        self.survey_with(Rights { caller, is_dry_run: false }, request, bind_checks).await
+    }
+
+    pub async fn dry_apply(
+        &self,
+        caller: &Caller,
+        request: &ApplyRequest,
+        bind_checks: BindChecks,
+    ) -> Result<DryApply, Problem> {
+        let rights = Rights { caller, is_dry_run: true };
+        self.estimate(&caller.name(), &self.survey_with(rights, request, bind_checks).await?).await
+    }
+
+    async fn survey_with(
+        &self,
+        rights: Rights<'_>,
+        request: &ApplyRequest,
+        bind_checks: BindChecks,
+    ) -> Result<Survey, Problem> {
+        let user = &rights.caller.name();
         let mut faults = Faults::of(request)?;
         let mut standings = Standings::new();
         let mut staging = match &request.stage {
-            Some(name) => Some(
-                self.staging((user, may_write), (request, name), &mut standings, bind_checks)
-                    .await?,
-            ),
+            Some(name) => {
+                Some(self.staging(rights, (request, name), &mut standings, bind_checks).await?)
+            }
             None if request.diff => {
                 Err(Problem::invalid("only a stage can be compared").hint("add `--stage NAME`"))?
             }
@@ -143,7 +164,7 @@ impl Submitter {
         let (mut drafts, mut unread) = (BTreeMap::new(), Vec::new());
         let models = request.models.iter().map(|it| (it, standings.get(&it.run.into))).collect();
         for (model, draft) in
-            request.models.iter().zip(self.drafts(user, request, models, bind_checks).await?)
+            request.models.iter().zip(self.drafts(rights, request, models, bind_checks).await?)
         {
             match draft {
                 Ok(draft) => drop(drafts.insert(model.run.into.clone(), draft)),
@@ -166,6 +187,7 @@ impl Submitter {
         let selected = graph.select(chosen, |it| faults.files.contains_key(it));
         unread.into_iter().for_each(|(table, problem)| faults.add(table, problem));
         faults.found.retain(|it| it.table.as_ref().is_none_or(|it| selected.contains(it)));
+        let unselected = all.iter().filter(|it| !selected.contains(it)).cloned().collect();
         let (levels, left) = graph.levels(selected);
         for table in left.iter().filter(|it| drafts.contains_key(it)) {
             graph.way_round(table).into_iter().for_each(|it| faults.add(table, cycle(table, it)));
@@ -210,7 +232,7 @@ impl Submitter {
                             staging.as_mut().filter(|_| place != Place::Production)
                         {
                             staging.take(&table, &mut faults);
-                        } else if change != ModelChange::Unchanged && !may_write(&table) {
+                        } else if change != ModelChange::Unchanged && !rights.may_write(&table) {
                             let message =
                                 format!("it is {change}, and `{user}` may not write `{table}`");
                             let problem = Problem::new(ProblemKind::Forbidden, message);
@@ -221,6 +243,7 @@ impl Submitter {
                             draft,
                             change,
                             place,
+                            order: future.order.clone(),
                         });
                         futures.insert(table, future);
                     }
@@ -228,7 +251,17 @@ impl Submitter {
                 }
             }
         }
-        faults.refuse().map(|()| Survey {
+        faults.refuse()?;
+        let mut scope = Scope::default();
+        if let Some(stage) = request.stage.clone() {
+            scope = Scope { namespace: request.namespace.clone(), unselected };
+            let staged = models.iter().filter(|it| it.place != Place::Production);
+            let tables = staged.map(|it| it.draft.run.into.clone()).collect();
+            let admission = Admission { stage, tables, scope: scope.clone() };
+            self.ask_about_stage::<()>("admit", &admission).await?;
+        }
+        Ok(Survey {
+            scope,
             models,
             standings,
             stage: request.stage.clone(),
@@ -251,7 +284,8 @@ impl Submitter {
             let (change, future) =
                 self.judge(user, &draft, standings.get(&draft.run.into), &inputs).await?;
             let is_import = |name| standings.get(name).is_some_and(|it| it.making.is_none());
-            if change != ModelChange::Unchanged && draft.inputs.iter().all(is_import) {
+            let is_due = change != ModelChange::Unchanged && future.order.is_empty();
+            if is_due && draft.inputs.iter().all(is_import) {
                 let rehearsal = self.rehearse(user, &draft.run).await?;
                 let mut kept = rehearsals.lock();
                 if kept.len() < REHEARSALS_KEPT {
@@ -307,46 +341,6 @@ impl Submitter {
         all.retain(|it| it.strong_count() > 0);
         all.extend(held.iter().map(Arc::downgrade));
         held
-    }
-
-    /// Submits a model's run as its user would have, when the apply was sent.
-    pub async fn start_model(
-        &self,
-        seating: &Seating,
-        request: &FunctionRun,
-        rehearsal: Option<Rehearsal>,
-    ) -> Result<Started, Problem> {
-        let Seating { run, user, seq, table } = seating;
-        let seat = || self.targets.ask::<Seat>(SEATS_PATH, seating);
-        if let Seat { later: Some(Later::Decision), has_table } = seat().await? {
-            return Ok(Started::Superseded { has_table });
-        }
-        let (target, rehearsal) = (Arc::new(table.clone()), Mutex::new(rehearsal));
-        let submit = || async {
-            let applicant = user.clone();
-            self.core.query(move |core, _| core.admits(&applicant)).await??;
-            let earlier = rehearsal.lock().take();
-            let Rehearsal { at: submitted_at, mut examined } = match earlier {
-                Some(rehearsal) => rehearsal,
-                None => self.examine_model(user, request).await?,
-            };
-            let _turn = self.keep_run_unique(user, request, None, &mut examined).await?;
-            let (run, user) = (run.clone(), user.clone());
-            let work = Submitted::Function(examined.into_run(request.clone()));
-            let submission = Submission { run, seq: Some(*seq), user, submitted_at, work };
-            self.core.call_on_run(Command::Submit(Box::new(submission))).await
-        };
-        match until_current(|| async { self.note_if_overtaken(submit().await, Some(&target)) })
-            .await
-        {
-            Ok(_) => Ok(Started::Accepted),
-            // What a later command has made of the table is no fault of the model.
-            Err(problem) if lasts(&problem) => match seat().await? {
-                Seat { later: Some(_), has_table } => Ok(Started::Superseded { has_table }),
-                Seat { later: None, .. } => Err(problem),
-            },
-            Err(problem) => Err(problem),
-        }
     }
 }
 

@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use rebundle_model::api::apply::{ApplyRequest, ModelChange};
 use rebundle_model::project::Standing;
-use rebundle_model::{Problem, ProblemKind, StageName, TableName, UserName};
+use rebundle_model::{Problem, StageName, TableName, UserName};
 
 use super::super::{Submitter, target_columns};
 use super::drafts::Draft;
 use super::foresight::Future;
 use super::graph::Graph;
-use super::{Faults, Standings};
+use super::{Faults, Rights, Standings};
 use crate::BindChecks;
 
 /// Where a model's table is, to a stage.
@@ -41,30 +41,24 @@ impl Submitter {
     /// Adds the stage's tables to the `standings`.
     pub(super) async fn staging<'a>(
         &self,
-        (user, may_write): (&UserName, &(dyn Fn(&TableName) -> bool + Sync)),
+        rights: Rights<'_>,
         (request, name): (&ApplyRequest, &'a StageName),
         standings: &mut Standings,
         bind_checks: BindChecks,
     ) -> Result<Staging<'a>, Problem> {
-        if !may_write(&name.any_table()) {
-            return Err(Problem::new(
-                ProblemKind::Forbidden,
-                format!("`{user}` may not write `{name}.*`"),
-            )
-            .hint("that is the one right that a stage needs; ask the operator for it"));
-        } else if let Some(model) = request.models.iter().find(|it| name.holds(&it.run.into)) {
+        rights.require_stage(name)?;
+        if let Some(model) = request.models.iter().find(|it| name.holds(&it.run.into)) {
             let message =
                 format!("`{name}` holds the model {}, and so cannot be a stage", model.file);
             return Err(Problem::conflict(message).hint("choose another name, such as `pr_12`"));
         }
-        self.ask_about_stage::<()>("admit", name).await?;
         let staged =
             request.models.iter().filter_map(|it| Some((it, name.table(&it.run.into).ok()?)));
         let staged = staged.collect_vec();
         self.add_standings(standings, staged.iter().map(|it| &it.1)).await?;
         let built =
             staged.iter().filter_map(|(model, name)| Some((*model, Some(standings.get(name)?))));
-        let drafts = self.drafts(user, request, built.collect(), bind_checks).await?;
+        let drafts = self.drafts(rights, request, built.collect(), bind_checks).await?;
         let earlier = drafts.into_iter().flatten().map(|it| (it.run.into.clone(), it)).collect();
         Ok(Staging { name, earlier, taken: BTreeMap::new(), left_behind: BTreeMap::new() })
     }
