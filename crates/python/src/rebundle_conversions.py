@@ -87,8 +87,10 @@ class CheckingFinder:
     ) -> ModuleSpec | None:
         adapt = {
             "duckdb": adapt_duckdb,
+            "pandas.core.construction": adapt_pandas_constructors,
             "pandas.io.sql": adapt_read_sql,
             "polars": adapt_polars,
+            "polars._utils.construction.series": adapt_polars_constructors,
             "pyarrow.pandas_compat": adapt_pandas,
         }.get(name)
         if adapt is None or (spec := PathFinder.find_spec(name, path, target)) is None:
@@ -277,7 +279,61 @@ def adapt_pandas(compat: Any) -> None:
                 check_column(name, column, None if schema is None else schema.field(name).type)
         return convert(frame, *args, **options)
 
+    def to_frame(convert: Conversion, choices: Any, table: Any, *args: Any, **options: Any) -> Any:
+        # The conversion may destroy the table.
+        columns = zip(table.column_names, table.columns, strict=True)
+        at_risk = {name for name, it in columns if has_inexact_doubles(it)}
+        frame = convert(choices, table, *args, **options)
+        for name, kind in getattr(frame, "dtypes", {}).items():
+            if name in at_risk and kind.kind == "f":
+                raise Misuse(
+                    f"column `{name}` holds a null and integers beyond 2^53, which pandas would round",
+                    "write `to_pandas(types_mapper=pd.ArrowDtype)`, or first leave the column out, "
+                    "fill its nulls or cast it to a double",
+                )
+        return frame
+
     wrap(compat, ["dataframe_to_arrays"], of_frame)
+    wrap(compat, ["table_to_dataframe"], to_frame)
+
+
+def has_inexact_doubles(column: pa.ChunkedArray) -> bool:
+    """Whether it has a null, for which pandas makes doubles of integers, and that changes one."""
+    if column.type not in (pa.int64(), pa.uint64()) or not column.null_count:
+        return False
+    if all(abs(it or 0) <= 2**53 for it in pc.min_max(column).as_py().values()):
+        return False
+    doubles = column.cast(pa.float64(), safe=False)
+    return bool(pc.any(pc.not_equal(doubles.cast(column.type, safe=False), column)).as_py())
+
+
+def adapt_pandas_constructors(construction: Any) -> None:
+    def of_values(convert: Conversion, data: Any, *args: Any, **options: Any) -> Any:
+        check_padding(UNNAMED, data)
+        return convert(data, *args, **options)
+
+    wrap(construction, ["sanitize_array"], of_values)
+
+
+def adapt_polars_constructors(construction: Any) -> None:
+    def of_values(convert: Conversion, name: str, values: Any, *args: Any, **options: Any) -> Any:
+        check_padding(name or UNNAMED, values)
+        return convert(name, values, *args, **options)
+
+    wrap(construction, ["numpy_to_pyseries"], of_values)
+
+
+def check_padding(name: str, values: Any) -> None:
+    """Nothing tells the zeros that a value of numpy's ended in from its padding, so both are dropped."""
+    if getattr(getattr(values, "dtype", None), "kind", None) == "S":
+        width = values.dtype.itemsize
+        if b"\0" in values.__array__().tobytes()[width - 1 :: width]:
+            raise padded(name)
+
+
+def padded(name: str) -> Misuse:
+    hint = "keep them as objects, as `np.array(values, dtype=object)` does: no `.astype(bytes)`"
+    return unstorable(name, "numpy's padded bytes", hint)
 
 
 def adapt_read_sql(sql: Any) -> None:
@@ -349,7 +405,7 @@ def check_values(obj: Any, kind: pa.DataType | None, mask: Any) -> None:
         if getattr(obj, "ndim", 0) == 1:
             column = obj if shown is None else obj[shown.to_numpy(zero_copy_only=False)]
             check_column(getattr(obj, "name", None) or UNNAMED, column, kind)
-    elif holds_objects(obj) and (kind is not None or has_times(obj)):
+    elif holds_objects(obj) and (kind is not None or needs_a_look(obj)):
         values = list(obj if shown is None else compress(obj, shown.to_pylist()))
         if kind is None:
             check_alike(UNNAMED, values)
@@ -357,17 +413,20 @@ def check_values(obj: Any, kind: pa.DataType | None, mask: Any) -> None:
             check_cast(UNNAMED, values, kind)
 
 
-def has_times(values: Iterable[Any]) -> bool | None:
-    """Goes by the first value at each level, as pyarrow does. None if there is none."""
+def needs_a_look(values: Iterable[Any]) -> bool | None:
+    """Whether it has times or numpy's arrays. Goes by the first value at each level, as pyarrow does.
+
+    None if there is none.
+    """
     for value in values:
         if isinstance(value, dict):
             rows = [it for it in values if isinstance(it, dict)]
-            return any(has_times([it.get(key) for it in rows]) for key in set().union(*rows))
+            return any(needs_a_look([it.get(key) for it in rows]) for key in set().union(*rows))
         if isinstance(value, list | tuple):
-            if (found := has_times(value)) is not None:
+            if (found := needs_a_look(value)) is not None:
                 return found
         elif value is not None:
-            return isinstance(value, TIMES)
+            return isinstance(value, TIMES) or type(value).__name__ in ("MaskedArray", "ndarray")
     return None
 
 
@@ -378,8 +437,11 @@ def check_column(name: str, column: Any, kind: pa.DataType | None = None) -> Non
     if column.dtype.kind == "S" and kind != pa.binary(column.dtype.itemsize):
         is_text = kind in (pa.string(), pa.large_string())
         if not is_text or b"\0" in column.__array__().tobytes():
-            hint = "keep them as objects: no `.astype(bytes)`"
-            raise unstorable(name, "numpy's padded bytes", hint)
+            raise padded(name)
+    if type(column).__name__ == "ndarray" and column.dtype.kind == "U" and column.size:
+        is_zero = column.copy().view("uint32").reshape(len(column), -1) == 0
+        if (is_zero[:, :-1] & ~is_zero[:, 1:]).any():
+            raise unstorable(name, "numpy's text with a zero", "keep them as objects")
     if column.dtype == "object" and kind is None:
         check_alike(name, column.tolist())
     elif column.dtype == "object":
@@ -422,7 +484,15 @@ def check_cast(name: str, values: Sequence[Any], kind: pa.DataType) -> None:
             check_cast(f"{name}.{field.name}", parts, field.type)
     elif kind.num_fields == 1:
         lists = [it for it in values if isinstance(it, Collection)]
+        check_masks(name, lists)
         check_cast(name, [item for some in lists for item in some], kind.field(0).type)
+
+
+def check_masks(name: str, lists: Sequence[Any]) -> None:
+    """DuckDB gives pandas a list with a null as a masked array, and pyarrow drops such a mask."""
+    if any(type(it).__name__ == "MaskedArray" and it.mask.any() for it in lists):
+        hint = "take DuckDB's rows with `.arrow()`, or make a list of each with `.tolist()`"
+        raise unstorable(name, "numpy's masked arrays", hint)
 
 
 @functools.cache
@@ -479,6 +549,7 @@ def check_alike(name: str, values: Sequence[Any]) -> None:
     if kinds == {"time with a zone"}:
         raise unstorable(name, "times of day with a zone", "convert them to UTC, or to text")
     if kinds == {"list"}:
+        check_masks(name, values)
         check_alike(name, [item for value in values for item in value])
     if kinds == {"dict"}:
         for key in {key for value in values for key in value}:

@@ -190,7 +190,7 @@ fn from_floats(array: &ArrayRef, to: &DataType) -> Result<ArrayRef, Loss> {
     let doubles = doubles.as_primitive::<Float64Type>();
     if let Some(row) = doubles.iter().position(|it| it.is_some_and(|it| it.abs() >= limit)) {
         let hint = "a float this large may have lost digits, as in a pandas column of integers \
-            with a null: use `to_pandas(types_mapper=pd.ArrowDtype)`, or cast it in the function";
+            with a null: use `to_pandas(types_mapper=pd.ArrowDtype)`";
         return Err(Loss::Value { value: shown(array, row), to: describe(to), hint });
     }
     let DataType::Decimal128(precision, scale) = *to else { return round_trip(array, to) };

@@ -176,6 +176,29 @@ fn a_conversion_with_a_schema_or_by_column_changes_no_value() {
         ("dict(x=pa.array(np.array([np.inf]), pa.int64(), mask=np.array([True])))", "[None]"),
         ("columns(np.array([b'abc', b'a']), pa.string())", "padded bytes"),
         ("columns(np.array([b'abc']), pa.string())", "['abc']"),
+        ("pa.table({'x': [2**60 + 1, None]}).to_pandas().astype('Int64')", "pandas would round"),
+        (
+            "pa.table(pa.table({'x': [2**60 + 1, None]}).to_pandas(types_mapper=pd.ArrowDtype))",
+            "[1152921504606846977, None]",
+        ),
+        ("pa.table(pa.table({'x': [10**18, None]}).to_pandas())", "[1e+18, None]"),
+        (
+            r#"frame(duckdb.sql("SELECT [7, NULL] AS x").df().x, pa.list_(pa.int64()))"#,
+            "masked arrays",
+        ),
+        (
+            r#"columns(list(duckdb.sql("FROM (VALUES ([1]), ([NULL])) t(x)").df().x))"#,
+            "masked arrays",
+        ),
+        (
+            r#"columns([it.tolist() for it in duckdb.sql("SELECT [7, NULL] AS x").df().x])"#,
+            "[[7, None]]",
+        ),
+        (r"pd.DataFrame({'x': np.where([True], b'a\0', b'bc')})", "padded bytes"),
+        (r"pl.DataFrame({'x': np.where([True], b'a\0', b'bc')})", "padded bytes"),
+        (r"pa.table(pd.DataFrame({'x': np.array([b'a\0'], dtype=object)}))", r"[b'a\x00']"),
+        (r"columns(np.array(['a\0b']))", "text with a zero"),
+        ("columns(np.array(['a', 'bc']))", "['a', 'bc']"),
         ("frame([2.0**60], pa.float64())", "[1.152921504606847e+18]"),
         (r"columns(np.array([b'a\0b']), pa.binary(3))", r"[b'a\x00b']"),
     ];
