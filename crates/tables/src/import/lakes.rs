@@ -1,19 +1,27 @@
 //! Refuses the bare files of a Delta, Hudi or Iceberg table, whose folder also holds rows that were
 //! replaced or deleted. The table's folder may lie below the location, or above it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use itertools::{Itertools, iproduct};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use rebundle_model::Problem;
 use rebundle_sources::draft::Found;
+use regex::bytes::Regex;
 
 use crate::steps::concurrently;
 use crate::stores::store_problem;
 
 /// The `--only` by which a user says that a table was only ever appended to.
 const EVERY_FILE: &str = "*.parquet";
+
+const MAX_FOLDERS_ASKED: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Format {
@@ -54,18 +62,17 @@ impl Format {
 /// All `files` are in one store.
 pub async fn refuse(files: &[Found], only: Option<&str>) -> anyhow::Result<()> {
     let Some(Found { store, .. }) = files.first() else { return Ok(()) };
+    let own = BTreeSet::from_iter(files.iter().filter_map(|it| it.meta.location.parent()));
+    let holds_all = |root: &Path| own.iter().all(|it| it.prefix_matches(root));
+    let shared = own.first().and_then(|it| upwards(it).find(holds_all));
+    let is_partition =
+        |it: &Path| it.filename().is_some_and(|it| it.contains('=')) && Some(it) != shared.as_ref();
+    let folders = BTreeSet::from_iter(own.iter().flat_map(upwards));
+    let by_root =
+        folders.into_iter().into_group_map_by(|it| upwards(it).find(|it| !is_partition(it)));
     let mut suspects = BTreeSet::new();
-    for file in files {
-        let mut parts: Vec<_> = file.meta.location.as_ref().split('/').collect();
-        // A partition is no table's own folder.
-        parts.pop();
-        while let Some(last) = parts.last().copied() {
-            if !last.contains('=') {
-                suspects.extend(Format::ALL.map(|it| (parts.join("/"), it)));
-            }
-            parts.pop();
-        }
-        suspects.extend(Format::ALL.map(|it| (String::new(), it)));
+    for (root, folders) in by_root {
+        suspects.extend(may_have_a_log(&**store, &root.unwrap_or_default(), folders).await?);
     }
     let is_appended_to = only == Some(EVERY_FILE);
     let judge = |(folder, format): (String, Format)| {
@@ -73,6 +80,37 @@ pub async fn refuse(files: &[Found], only: Option<&str>) -> anyhow::Result<()> {
         async move { Ok(judge(&*store, &folder, format, is_appended_to).await?) }
     };
     concurrently(suspects.into_iter().collect(), || (), judge).await.map(drop)
+}
+
+/// The folder, and each above it.
+fn upwards(folder: &Path) -> impl Iterator<Item = Path> + use<> {
+    successors(Some(folder.clone()), Path::parent)
+}
+
+/// The `folders` are `root` and its partitions. There may be one for each bundle, and then one listing tells.
+async fn may_have_a_log(
+    store: &dyn ObjectStore,
+    root: &Path,
+    folders: Vec<Path>,
+) -> Result<BTreeSet<(String, Format)>, Problem> {
+    let all = BTreeSet::from_iter(iproduct!(folders.iter().map(Path::to_string), Format::ALL));
+    if folders.len() <= MAX_FOLDERS_ASKED {
+        return Ok(all);
+    }
+    let (mut found, mut entries) = (BTreeSet::new(), rebundle_s3::list(store, root));
+    while let Some(entry) = entries.next().await {
+        let path = match entry.map_err(store_problem) {
+            Ok(entry) => entry.location,
+            // Such as a hidden link to nothing, or a prefix that may not be listed.
+            Err(problem) if problem.kind == rebundle_model::ProblemKind::Invalid => return Ok(all),
+            Err(problem) => return Err(problem),
+        };
+        for (log, format) in iproduct!(upwards(&path), Format::ALL) {
+            let table = log.parent().filter(|_| log.filename() == Some(format.log()));
+            found.extend(table.map(|it| (it.to_string(), format)).filter(|it| all.contains(it)));
+        }
+    }
+    Ok(found)
 }
 
 async fn judge(
@@ -139,12 +177,46 @@ async fn has_removed(
     format: Format,
 ) -> object_store::Result<bool> {
     let name = entry.location.as_ref();
-    let sign = match format {
-        Format::Hudi => return Ok(name.contains(".replacecommit") || name.contains(".compaction")),
-        _ if !name.ends_with(".json") => return Ok(false),
-        Format::Delta => r#""remove"\s*:\s*\{"#,
-        Format::Iceberg => r#""(deleted-data-files|total-delete-files)"\s*:\s*"[1-9]"#,
-    };
-    let sign = regex::bytes::Regex::new(sign).expect("it is valid");
-    Ok(sign.is_match(&store.get(&entry.location).await?.bytes().await?))
+    let content = async || store.get(&entry.location).await?.bytes().await;
+    let says = |sign: &str, text: &[u8]| Regex::new(sign).expect("it is valid").is_match(text);
+    // What cannot be read may say so.
+    Ok(match format {
+        Format::Hudi => name.contains(".replacecommit") || name.contains(".compaction"),
+        Format::Delta if name.ends_with(".parquet") => {
+            has_tombstones(content().await?).unwrap_or(true)
+        }
+        _ if !name.ends_with(".json") => false,
+        Format::Delta => says(r#""remove"\s*:\s*\{"#, &content().await?),
+        Format::Iceberg => {
+            let text = content().await?;
+            says(r#""(deleted-data-files|total-delete-files)"\s*:\s*"[1-9]"#, &text)
+                || has_other_branches(&text).unwrap_or(true)
+        }
+    })
+}
+
+/// A Delta checkpoint keeps them after the commits that removed the files have been cleaned up.
+fn has_tombstones(checkpoint: Bytes) -> anyhow::Result<bool> {
+    let reader = ParquetRecordBatchReaderBuilder::try_new(checkpoint)?;
+    let paths = ProjectionMask::columns(reader.parquet_schema(), ["remove.path"]);
+    for batch in reader.with_projection(paths).build()? {
+        if batch?.columns().iter().any(|it| it.null_count() < it.len()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Whether an Iceberg table has a snapshot that its current one does not descend from, as after a rollback.
+fn has_other_branches(metadata: &[u8]) -> anyhow::Result<bool> {
+    let metadata: serde_json::Value = serde_json::from_slice(metadata)?;
+    let snapshots = metadata["snapshots"].as_array().into_iter().flatten();
+    let mut parents: BTreeMap<_, _> = snapshots
+        .map(|it| (it["snapshot-id"].as_i64(), it["parent-snapshot-id"].as_i64()))
+        .collect();
+    let mut next = metadata["current-snapshot-id"].as_i64();
+    while let Some(parent) = parents.remove(&next) {
+        next = parent;
+    }
+    Ok(!parents.is_empty())
 }

@@ -35,3 +35,46 @@ fn no_part_of_a_table_is_imported_unless_it_was_only_appended_to() {
         }
     }
 }
+
+fn write_log(cluster: &Cluster, path: &str, text: &str) {
+    fs::create_dir_all(cluster.path(path).parent().unwrap()).unwrap();
+    cluster.write(path, text);
+}
+
+#[test]
+fn a_table_is_found_in_a_folder_that_is_named_as_a_partition() {
+    let cluster = Cluster::start("--workers 1 --slots 1");
+    for (lake, tables) in [("few", 2), ("many", 20)] {
+        for n in 0..tables {
+            write(&cluster, &format!("{lake}/part={n}/kind=a/x"), n * 1000..n * 1000 + 1000);
+        }
+        cluster.ok(&format!("import {lake} {lake}"));
+        write_log(&cluster, &format!("{lake}/part=1/_delta_log/0.json"), "{}");
+        for root in both_ways(&cluster, lake) {
+            for part in ["", "/part=1/kind=a"] {
+                cluster.run(&format!("import t {root}{part}")).exits(2).says("a Delta table");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_checkpoint_or_a_rollback_shows_that_a_table_was_not_only_appended_to() {
+    let cluster = Cluster::start("--workers 1 --slots 1");
+    let import = |table: &str| cluster.run(&format!("import {table} {table} --only '*.parquet'"));
+    for (remove, code) in [("null", 0), ("named_struct('path', 'b')", 2)] {
+        write(&cluster, "delta/a", 0..1000);
+        let actions = format!(
+            "select case when n = 1 then {remove} when n = 2 then named_struct('path', 'c') end as remove from range(2) t(n)"
+        );
+        super::write_query(&cluster, "delta/_delta_log/3.checkpoint", &actions);
+        import("delta").exits(code);
+    }
+    write(&cluster, "iceberg/data/a", 0..1000);
+    for (current, code) in [(8, 0), (7, 2)] {
+        let snapshots = r#"[{"snapshot-id": 7}, {"snapshot-id": 8, "parent-snapshot-id": 7}]"#;
+        let metadata = format!(r#"{{"current-snapshot-id": {current}, "snapshots": {snapshots}}}"#);
+        write_log(&cluster, "iceberg/metadata/v1.metadata.json", &metadata);
+        import("iceberg").exits(code);
+    }
+}
