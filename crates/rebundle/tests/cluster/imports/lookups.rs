@@ -526,3 +526,36 @@ fn known_issue_a_reader_takes_the_first_type_of_a_column_without_values() {
     cluster.run("refresh t").exits(1).says("`note`");
     assert_eq!(rows(&cluster, "t"), before);
 }
+
+#[test]
+fn an_append_cannot_swap_a_columns_day_and_month() {
+    let cluster = Cluster::start("");
+    std::fs::create_dir(cluster.path("days")).unwrap();
+    cluster.write("days/a.csv", "day,n\n2/4/2024,2\n");
+    cluster.ok("import days days --lookup --types day=mdy");
+    cluster.write("days/b.csv", "day,n\n13/4/2024,13\n");
+    cluster.run("import days days --append --types day=dmy").exits(2).says("without `--append`");
+    cluster.ok("import days days --types day=dmy");
+    let expected =
+        serde_json::json!([{"day": "2024-04-02", "n": 2}, {"day": "2024-04-13", "n": 13}]);
+    assert_eq!(rows(&cluster, "days"), expected);
+}
+
+#[test]
+fn a_csv_value_keeps_its_digits_and_an_invisible_first_character() {
+    let cluster = Cluster::start("");
+    cluster.write("a.csv", "symbol,wei\nUSDT,1E+18\n\u{feff}USDT,123456789012345680000\n");
+    cluster.ok("import a a.csv --lookup");
+    let all = "query --csv 'select length(symbol), cast(wei as decimal(38, 0)) from a order by 1'";
+    let found = cluster.ok(all).stdout;
+    assert!(found.ends_with("\n4,1000000000000000000\n5,123456789012345680000\n"), "{found}");
+    cluster.write("joined.csv", "symbol,n\na,1\n\u{feff}symbol,n\nb,2\n");
+    cluster.run("import joined joined.csv --lookup").exits(2).says("the header is repeated");
+
+    super::write_query(&cluster, "floats/x", "select 1 as id, 1.5::float as price");
+    cluster.ok("import floats floats --lookup");
+    cluster.write("floats.csv", "id,price\n1,64123.456789\n");
+    cluster.run("import floats floats.csv").exits(2).says("cannot hold `64123.456789`");
+    cluster.write("floats.csv", "id,price\n1,0.1\n");
+    cluster.ok("import floats floats.csv");
+}

@@ -22,6 +22,8 @@ use crate::stores::Buckets;
 /// Those that read a value as something else than text.
 const FIGURES: [CsvType; 3] = [CsvType::Number, CsvType::Mdy, CsvType::Dmy];
 
+const ALL_ROWS: &str = "import the earlier rows and the new ones together, without `--append`";
+
 /// By the column's name.
 pub type Choices = BTreeMap<String, CsvType>;
 
@@ -100,6 +102,15 @@ impl Typing<'_> {
         let Some(earlier) = columns.iter_mut().find(|it| it.name == *name) else { return Ok(None) };
         let (ty, is_append) =
             (earlier.ty.parse().unwrap_or(DataType::Binary), self.options.draft.flags.append);
+        if let Some((was, is)) = earlier.csv_type.zip(choice)
+            && is_append
+            && matches!((was, is), (CsvType::Mdy, CsvType::Dmy) | (CsvType::Dmy, CsvType::Mdy))
+        {
+            let message = format!(
+                "`{name:.MAX_SHOWN_CHARS$}` has been read as `{was}`, and an append would leave the earlier rows so"
+            );
+            return Err(Problem::invalid(message).hint(ALL_ROWS));
+        }
         let is_kept = match choice {
             _ if ty.is_null() => return Ok(None),
             Some(CsvType::Text) => ty.is_string(),
@@ -130,8 +141,7 @@ impl Typing<'_> {
                 "`{name:.MAX_SHOWN_CHARS$}` is {}, and an append cannot change that",
                 crate::type_name(earlier)
             );
-            return Err(Problem::invalid(message)
-                .hint("import the earlier rows and the new ones together, without `--append`"));
+            return Err(Problem::invalid(message).hint(ALL_ROWS));
         }
         *earlier = SourceColumn::new(name, DataType::Null.to_string());
         Ok(None)

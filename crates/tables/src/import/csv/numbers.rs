@@ -154,12 +154,18 @@ impl<'a> Number<'a> {
     }
 
     pub fn fits_a_double(&self) -> bool {
-        if self.exponent.is_none() && self.whole.len() + self.fraction.len() <= DOUBLE_DIGITS {
-            return true;
-        }
+        self.exponent.is_none() && self.whole.len() + self.fraction.len() <= DOUBLE_DIGITS
+            || self.is_held_by(self.text.parse().expect("it is a number"))
+    }
+
+    /// Whether this float gives back its digits. The zeros that end a whole number are among those.
+    pub fn is_held_by(&self, float: f64) -> bool {
         let digits = [self.whole, self.fraction].concat();
-        let digits = digits.trim_matches('0');
-        let double = self.text.parse::<f64>().expect("it is a number").abs();
-        format!("{double:.*e}", digits.len().saturating_sub(1)).replace('.', "").starts_with(digits)
+        let digits = match (self.exponent, self.fraction) {
+            (None, "") => &digits,
+            _ => digits.trim_matches('0'),
+        };
+        let shown = format!("{:.*e}", digits.len().saturating_sub(1), float.abs());
+        shown.replace('.', "").starts_with(digits)
     }
 }

@@ -78,6 +78,13 @@ impl<'a> Sheet<'a> {
         Ok(Self { header: rows.next().ok_or_else(empty)??.1, rows })
     }
 
+    /// Files that were joined each bring their own byte order mark.
+    fn is_header(&self, row: &Record) -> bool {
+        let first = row[0].as_deref().map(|it| it.trim_start_matches('\u{feff}'));
+        first.filter(|it| !it.is_empty()) == self.header[0].as_deref().filter(|it| !it.is_empty())
+            && row[1..] == self.header[1..]
+    }
+
     fn flaw(&self) -> Option<Flaw> {
         self.rows().find_map(Result::err)
     }
@@ -88,7 +95,7 @@ impl<'a> Sheet<'a> {
             let ((at, row), width) = (row?, self.header.len());
             let cause = if row.len() != width {
                 format!("the row has {} fields, and the header has {width}", row.len())
-            } else if row == self.header {
+            } else if self.is_header(&row) {
                 "the header is repeated".into()
             } else {
                 return Ok((at, row));
@@ -155,8 +162,10 @@ impl<'a> Iterator for Records<'a> {
 
     fn next(&mut self) -> Option<Self::Item> {
         while self.at < self.text.len() {
-            // Files that were joined each bring their own mark.
-            self.at = self.text.len() - self.text[self.at..].trim_start_matches('\u{feff}').len();
+            // Before a quote, the mark of a joined file can be no part of a value.
+            if self.text[self.at..].starts_with("\u{feff}\"") {
+                self.at += '\u{feff}'.len_utf8();
+            }
             let (start, mut record) = (self.at, Vec::new());
             loop {
                 let too_wide = || Flaw {

@@ -113,7 +113,7 @@ pub fn time(text: &str) -> Option<(NaiveDateTime, Form)> {
     Some((if is_west { local + offset } else { local - offset }, form))
 }
 
-/// None unless `ty` holds every value: exactly, or as the nearest float.
+/// None unless `ty` holds every value: exactly, or as a float that gives back its digits.
 pub fn convert(texts: &StringArray, ty: &DataType) -> Option<ArrayRef> {
     fn each<'a, T, A: FromIterator<Option<T>>>(
         texts: &'a StringArray,
@@ -164,8 +164,7 @@ pub fn convert(texts: &StringArray, ty: &DataType) -> Option<ArrayRef> {
             let is_held = |(text, value): (&str, f64)| {
                 let mut digits = text.chars().take_while(|it| !matches!(it, 'e' | 'E'));
                 value.is_finite() != is_not_finite(text)
-                    && (*ty != DataType::Float64
-                        || Number::parse(text).is_none_or(|it| it.fits_a_double()))
+                    && Number::parse(text).is_none_or(|it| it.is_held_by(value))
                     && (value != 0.0 || !digits.any(|it| matches!(it, '1'..='9')))
             };
             let values = doubles.as_primitive::<Float64Type>().iter().flatten();
