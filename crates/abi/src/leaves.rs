@@ -31,7 +31,8 @@ impl Leaves {
         Ok(true)
     }
 
-    fn reaches(self, from: &DataType, to: &DataType) -> bool {
+    /// Whether any part of a value needs it.
+    pub fn reaches(self, from: &DataType, to: &DataType) -> bool {
         (self.applies)(from, to)
             || parts(from, to).any(|(part, to)| self.reaches(part.data_type(), to))
     }

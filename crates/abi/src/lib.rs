@@ -53,7 +53,7 @@ pub use listing::{Listed, Outputs, list};
 pub use planner::PICKING;
 pub use rewrite::can_overflow;
 pub use spelling::{CANONICAL_HEX, canonical as canonical_hex};
-pub use typing::{Exact, ORDER_GUARD, OutputKinds, TableColumns, Words};
+pub use typing::{Digits, Exact, ORDER_GUARD, OutputKinds, TableColumns, Words};
 
 /// Adds every function to `context`. `abis` maps a name to the text of an ABI JSON file.
 ///

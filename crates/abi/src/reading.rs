@@ -23,6 +23,10 @@ pub enum Form {
     Undeclared(String),
     /// Unknown, in a cast. That takes any digits for decimal ones, unless they are as many as a word's.
     Cast,
+    /// As [`Self::Cast`] or [`Self::Unknown`], but as many digits as a word has may be decimal too.
+    Doubted {
+        is_cast: bool,
+    },
     /// A whole value has this many bytes, or twice as many hex digits. So its top bit can be a sign.
     Width(usize),
 }
@@ -150,13 +154,17 @@ impl Form {
         if is_text(column.data_type()) { self } else { &Self::Decimal }
     }
 
+    /// Whether a few digits without `0x` are decimal.
+    pub fn takes_decimals(&self) -> bool {
+        matches!(self, Self::Decimal | Self::Cast | Self::Doubted { is_cast: true })
+    }
+
     /// Each text, in decimal if it is a hex number.
     pub fn decimal_digits(&self, column: &ArrayRef) -> Result<ArrayRef> {
         let texts = texts(column)?;
         let is_decimal =
             |it: &str| it.len() < 2 * WORD && matches!(it.as_bytes(), [b'1'..=b'9', ..] | [b'0']);
-        let takes_decimals = matches!(self, Self::Decimal | Self::Cast);
-        if takes_decimals && texts.iter().flatten().all(is_decimal) {
+        if self.takes_decimals() && texts.iter().flatten().all(is_decimal) {
             return Ok(Arc::new(texts));
         }
         let digits = texts.iter().map(|text| {
@@ -174,7 +182,12 @@ impl Form {
         if !is_words || *self == Self::Decimal {
             return Ok(after_prefix(text).filter(|digits| is_hex(digits)));
         }
-        if !matches!(self, Self::Width(_)) && text.len() == 2 * WORD && is_plain_decimal(text) {
+        let may_be_decimal = match self {
+            Self::Width(_) => false,
+            Self::Doubted { .. } => has_two_values(text) && text.parse::<f64>().is_ok(),
+            _ => text.len() == 2 * WORD && is_plain_decimal(text),
+        };
+        if may_be_decimal {
             return self.two_bases(text);
         }
         Ok(Some(text))
@@ -183,8 +196,8 @@ impl Form {
     /// The same, but fails on any other digits whose value depends on their base.
     fn hex_digits<'a>(&self, text: &'a str) -> Result<Option<&'a str>> {
         let (hex, text) = (self.hex_number(text)?, text.trim());
-        let is_open = hex.is_none() && !matches!(self, Self::Decimal | Self::Cast);
-        if !(is_open && is_hex(text) && text.trim_start_matches('0').len() > 1) {
+        let is_open = hex.is_none() && !self.takes_decimals();
+        if !(is_open && is_hex(text) && has_two_values(text)) {
             return Ok(hex);
         }
         if text.parse::<f64>().is_ok() {
@@ -205,6 +218,11 @@ impl Form {
              hint: write `'0x' || x` for hex, or `'+' || x` for a decimal number{declaration}"
         )
     }
+}
+
+/// One digit is the same in any base.
+fn has_two_values(digits: &str) -> bool {
+    digits.trim_start_matches('0').len() > 1
 }
 
 /// Whether it is a number, and is not written as hex is: as words, or as `00000010` or `1e05`.

@@ -69,7 +69,7 @@ impl Column {
     }
 }
 
-/// Whether and how a column of bytes or text holds numbers, which its type does not say.
+/// What a column holds, where its type does not say: how its bytes or text are numbers, or its type in Trino.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, strum::Display)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -88,12 +88,36 @@ pub enum ColumnKind {
     BareHex,
     /// Pieces of text that may have been hex.
     CutText,
+    /// Text among which are decimal digits with zeros before them, as many as a hex word has.
+    PaddedDigits,
+    /// Trino's types, where they are stored as another.
+    Tinyint,
+    Smallint,
+    Bigint,
+    Json,
+    Timestamp0,
+    Timestamp1,
+    Timestamp2,
+    Timestamp3,
+    Timestamp4,
+    Timestamp5,
 }
 
 impl ColumnKind {
-    /// Whether it says which numbers a column's bytes are. The others only decide what is refused.
-    pub fn is_number(self) -> bool {
-        matches!(self, Self::Uint256 | Self::Int256)
+    /// By the digits after their seconds. A stored timestamp has six.
+    pub const TIMESTAMPS: [Self; 6] = [
+        Self::Timestamp0,
+        Self::Timestamp1,
+        Self::Timestamp2,
+        Self::Timestamp3,
+        Self::Timestamp4,
+        Self::Timestamp5,
+    ];
+
+    /// Whether it has a say in the values that a reader computes. The others only decide what is refused.
+    pub fn is_type(self) -> bool {
+        use ColumnKind::{BareHex, Bytes, CutText, DecimalText, HexText, PaddedDigits};
+        !matches!(self, Bytes | DecimalText | HexText | BareHex | CutText | PaddedDigits)
     }
 }
 

@@ -11,9 +11,12 @@ from decimal import Decimal
 from typing import Any
 from weakref import WeakKeyDictionary
 
+import pyarrow as pa
+
 CAUSE = "which DuckDB would round to a double"
 HINT = "take the rows with `.arrow()`, or cast the column to `DOUBLE` in the SQL"
 REFUSAL = re.compile(f"column `.*` holds \\S+, {CAUSE}")
+LONG_INTERVAL = "which `execute` would change beside a sum or a decimal: write `sql` for `execute`"
 PENDING = "rebundle_pending_rows"
 # Before DuckDB 1.4, a connection gives only a word for each type. These may stand for a decimal.
 VAGUE_WORDS = ("NUMBER", "list")
@@ -52,10 +55,27 @@ def checked_connection(connection: Any) -> Any:
     with warnings.catch_warnings():
         warnings.filterwarnings("ignore", "Arrow output on a DB-API result")
         rows = fetch().rename_columns([f"c{place}" for place in range(len(names))])
+    for name, column in zip(names, rows.columns, strict=True):
+        if any(map(has_wrapped_interval, column.chunks)):
+            raise ValueError(
+                f"column `{name}` holds an interval of over 292 years, {LONG_INTERVAL}"
+            )
     connection.register(PENDING, rows)
     query = f"SELECT {', '.join(map(with_its_type, rows.column_names, kinds))} FROM {PENDING}"
     kinds = connection.sql(query).types
     return connection.execute(f"SELECT {select_list(names, kinds)} FROM ({query})")
+
+
+def has_wrapped_interval(values: pa.Array) -> bool:
+    """DuckDB's microseconds overflow Arrow's nanoseconds, which are then no multiple of 1,000."""
+    if pa.types.is_interval(values.type):
+        present = values.drop_null()
+        halves = memoryview(present.buffers()[1] or b"").cast("B")
+        halves = halves[16 * present.offset :][: 16 * len(present)].cast("q")
+        return any(nanoseconds % 1000 for nanoseconds in halves[1::2])
+    if pa.types.is_struct(values.type) or pa.types.is_union(values.type):
+        return any(has_wrapped_interval(values.field(at)) for at in range(values.type.num_fields))
+    return pa.types.is_nested(values.type) and has_wrapped_interval(values.values)
 
 
 def with_its_type(column: str, kind: Any) -> str:

@@ -11,10 +11,11 @@ use arrow::array::{
 };
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, FieldRef, TimeUnit};
 use datafusion::common::exec_err;
 use datafusion::error::Result;
 
+use crate::types::Type;
 use crate::value::{Owned, Value};
 
 pub struct Reader {
@@ -35,6 +36,30 @@ pub enum Values {
 
 pub fn cast(column: &dyn Array, to: &DataType) -> Result<ArrayRef> {
     Ok(cast_with_options(column, to, &CastOptions { safe: false, ..Default::default() })?)
+}
+
+/// A table may store a `BIGINT` as a decimal, at any depth. This makes it an integer again.
+pub fn with_integers(column: ArrayRef, ty: &Type) -> Result<ArrayRef> {
+    fn layout(stored: &DataType, ty: &Type) -> DataType {
+        let field = |(field, ty): (&FieldRef, &Type)| {
+            Arc::new(field.as_ref().clone().with_data_type(layout(field.data_type(), ty)))
+        };
+        match (stored, ty) {
+            (DataType::Decimal128(..), Type::Integer(_)) => DataType::Int64,
+            (DataType::List(item), Type::Array(ty)) => DataType::List(field((item, ty))),
+            (DataType::Map(entries, is_sorted), _) => {
+                DataType::Map(field((entries, ty)), *is_sorted)
+            }
+            (DataType::Struct(fields), Type::Row(_) | Type::Map(..)) => {
+                DataType::Struct(fields.iter().zip(ty.parts()).map(field).collect())
+            }
+            _ => stored.clone(),
+        }
+    }
+    match layout(column.data_type(), ty) {
+        same if same == *column.data_type() => Ok(column),
+        other => cast(&column, &other),
+    }
 }
 
 impl Reader {

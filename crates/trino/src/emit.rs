@@ -167,7 +167,7 @@ impl Emitter {
         if arguments.is_empty() {
             arguments.push("NULL".into());
         }
-        let program = Program::new(body, gives);
+        let program = Program::new(body, inputs.into_iter().map(|it| it.ty).collect(), gives);
         let call = format!("{}({})", quoted(program.name()), arguments.join(", "));
         self.programs.insert(program.name().to_owned(), program.into());
         Ok(call)

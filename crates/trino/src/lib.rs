@@ -11,6 +11,7 @@ mod columns;
 mod emit;
 mod expr;
 mod functions;
+mod marks;
 mod parse;
 mod program;
 mod shortcuts;
@@ -21,6 +22,7 @@ use std::fmt::Display;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::logical_expr::ScalarUDF;
+use rebundle_abi::Words;
 use rebundle_model::schema::Columns;
 use rebundle_model::{Problem, TableName};
 
@@ -42,6 +44,8 @@ pub struct Lowered {
     pub sql: String,
     /// Those that only this query has.
     pub functions: Vec<ScalarUDF>,
+    /// Of its output, with a field for each column.
+    pub types: Words,
 }
 
 fn unsupported<T>(what: impl Display) -> Result<T> {

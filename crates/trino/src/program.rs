@@ -13,39 +13,29 @@ use datafusion::logical_expr::{
 use rebundle_abi::Words;
 use sha2::{Digest, Sha256};
 
-use crate::columns::{Reader, write};
+use crate::columns::{Reader, with_integers, write};
 use crate::expr::{Expr, Form, Node, Operation};
-use crate::shortcuts;
-use crate::types::{Type, field_name};
+use crate::types::Type;
 use crate::value::{Failure, Outcome, Value, or_null};
-
-/// The text that these give may be a piece of hex.
-const CUTTING: [&str; 8] = [
-    "ltrim",
-    "regexp_extract",
-    "regexp_replace",
-    "replace",
-    "rtrim",
-    "substr",
-    "substring",
-    "trim",
-];
+use crate::{marks, shortcuts};
 
 /// Equal expressions have one name, in any query, so that runs can share them.
 #[derive(Debug)]
 pub struct Program {
     name: String,
     body: Expr,
+    /// Of its inputs.
+    takes: Vec<Type>,
     gives: DataType,
     signature: Signature,
 }
 
 impl Program {
     /// The `body` reads only inputs and constants.
-    pub(crate) fn new(body: Expr, gives: DataType) -> Self {
+    pub(crate) fn new(body: Expr, takes: Vec<Type>, gives: DataType) -> Self {
         let digest = Sha256::digest(format!("{body:?} {gives}"));
         let name = format!("{}#{}", outermost(&body), const_hex::encode(&digest[..8]));
-        Self { name, body, gives, signature: Signature::variadic_any(Volatility::Immutable) }
+        Self { name, body, takes, gives, signature: Signature::variadic_any(Volatility::Immutable) }
     }
 
     fn compute(&self, inputs: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
@@ -122,23 +112,8 @@ fn outermost(expr: &Expr) -> &str {
 
 /// What the bytes or the text that `function` gives stand for, if it is a program.
 pub fn words_of(function: &ScalarUDF) -> Option<Words> {
-    fn of(ty: &Type) -> Words {
-        match ty {
-            Type::Word { signed } => Words::Number { signed: *signed },
-            Type::Array(item) => of(item),
-            Type::Map(key, value) => {
-                Words::Fields(vec![("key".into(), of(key)), ("value".into(), of(value))])
-            }
-            Type::Row(fields) => {
-                let fields = fields.iter().enumerate();
-                Words::Fields(fields.map(|(at, it)| (field_name(&it.0, at), of(&it.1))).collect())
-            }
-            _ => Words::None,
-        }
-    }
     let Program { body, .. } = function.inner().downcast_ref()?;
-    let is_cut = matches!(body.ty, Type::Varchar(_)) && CUTTING.contains(&outermost(body));
-    Some(if is_cut { Words::Cut } else { of(&body.ty) })
+    Some(marks::of_program(body))
 }
 
 impl PartialEq for Program {
@@ -172,7 +147,9 @@ impl ScalarUDFImpl for Program {
         let is_constant = call.number_rows > 0
             && call.args.iter().all(|it| matches!(it, ColumnarValue::Scalar(_)));
         let rows = if is_constant { 1 } else { call.number_rows };
-        let inputs = call.args.iter().map(|it| it.to_array(rows)).collect::<Result<Vec<_>>>()?;
+        let inputs = call.args.iter().zip(&self.takes);
+        let inputs = inputs.map(|(it, ty)| with_integers(it.to_array(rows)?, ty));
+        let inputs = inputs.collect::<Result<Vec<_>>>()?;
         let column = arrow::compute::cast(&self.compute(&inputs, rows)?, &self.gives)?;
         Ok(match is_constant {
             true => ColumnarValue::Scalar(ScalarValue::try_from_array(&column, 0)?),

@@ -84,14 +84,23 @@ impl Type {
         }
     }
 
-    /// Of a column that is scanned as `ty`. A target's `column` says which of its parts are numbers.
+    /// Of a column that is scanned as `ty`. A target's `column` has the kinds of its parts.
     pub fn of_column(ty: &DataType, kind: Option<ColumnKind>, column: Option<&Column>) -> Self {
         let part =
             |ty: &DataType, it: Option<&Column>| Self::of_column(ty, it.and_then(|it| it.kind), it);
         let stored = column.map(|it| &it.ty);
+        let bits = match kind {
+            Some(ColumnKind::Tinyint) => Some(8),
+            Some(ColumnKind::Smallint) => Some(16),
+            Some(ColumnKind::Bigint) => Some(64),
+            _ => None,
+        };
         let found = match ty {
             DataType::Null => Self::Unknown,
             DataType::Boolean => Self::Boolean,
+            DataType::Int32 | DataType::Decimal128(_, 0) if let Some(bits) = bits => {
+                Self::Integer(bits)
+            }
             DataType::Int8 => Self::Integer(8),
             DataType::Int16 | DataType::UInt8 => Self::Integer(16),
             DataType::Int32 | DataType::UInt16 => INTEGER,
@@ -99,6 +108,7 @@ impl Type {
             DataType::Float32 => Self::Real,
             DataType::Float64 => Self::Double,
             DataType::Decimal128(digits, scale @ 0..) => Self::Decimal(*digits, *scale as u8),
+            DataType::Utf8 | DataType::Utf8View if kind == Some(ColumnKind::Json) => Self::Json,
             DataType::Utf8 | DataType::Utf8View => VARCHAR,
             DataType::Binary | DataType::BinaryView => match kind {
                 Some(ColumnKind::Uint256) => Self::Word { signed: false },
@@ -107,7 +117,9 @@ impl Type {
             },
             DataType::Date32 => Self::Date,
             DataType::Timestamp(unit, zone) => {
+                let marked = ColumnKind::TIMESTAMPS.iter().position(|it| Some(*it) == kind);
                 let digits = match unit {
+                    _ if let Some(digits) = marked => digits as u8,
                     TimeUnit::Second => 0,
                     TimeUnit::Millisecond => 3,
                     TimeUnit::Microsecond | TimeUnit::Nanosecond => MAX_TIME_DIGITS,
@@ -119,7 +131,11 @@ impl Type {
                 _ => part(item.data_type(), None),
             }),
             DataType::Map(entries, _) if let DataType::Struct(both) = entries.data_type() => {
-                Self::map(part(both[0].data_type(), None), part(both[1].data_type(), None))
+                let (key, value) = match stored {
+                    Some(ColumnType::Map { key, value }) => (Some(&**key), Some(&**value)),
+                    _ => (None, None),
+                };
+                Self::map(part(both[0].data_type(), key), part(both[1].data_type(), value))
             }
             DataType::Struct(fields) => {
                 let field = |it: &Arc<Field>| {

@@ -118,7 +118,14 @@ fn compare_text_with_numbers(operands: &mut [Operand]) {
     let (mut constants, mut others): (Vec<_>, Vec<_>) = operands.iter_mut().partition(is_constant);
     constants.iter_mut().for_each(|it| it.make_sort_key(false));
     if let [text] = &mut others[..]
-        && matches!(text.kind, Kind::Unknown | Kind::Undeclared(_) | Kind::Piece(_) | Kind::NoHex)
+        && matches!(
+            text.kind,
+            Kind::Unknown
+                | Kind::Undeclared(_)
+                | Kind::Piece(_)
+                | Kind::NoHex
+                | Kind::Padded { .. }
+        )
     {
         let keys = constants.iter().map(|it| it.expr.clone()).collect();
         text.wrap(|it| decimal_if_alike(it, keys));

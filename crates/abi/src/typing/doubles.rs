@@ -171,7 +171,7 @@ pub fn kind(expr: &Expr, scope: &Scope) -> Kind {
     if is_rounded { Kind::Rounded } else { Kind::Unknown }
 }
 
-fn is_exact_constant(double: &Expr, scope: &Scope) -> bool {
+pub fn is_exact_constant(double: &Expr, scope: &Scope) -> bool {
     let formula = Reader { scope, inputs: Vec::new(), is_wide: false }.formula(double);
     let both = formula.constant().and_then(|exact| Some((exact, formula.in_doubles()?)));
     both.is_some_and(|(exact, rounded)| exact.to_string() == double_text(rounded))

@@ -16,7 +16,7 @@ use super::kind::Kind;
 use super::operand::{Operand, binary, shown};
 use super::order_guard::guard;
 use super::scope::{Scope, constant_bytes, constant_text};
-use super::{doubles, hex_text, project, text};
+use super::{doubles, hex_text, implicit, project, text};
 use crate::Leaves;
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{after_prefix, has_leaf, is_bytes, is_hex, is_text, list_item};
@@ -125,7 +125,7 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
         }
         _ => {}
     }
-    Ok(())
+    if is_exact { Ok(()) } else { implicit::check_digits(expr, scope) }
 }
 
 /// They take out each item that they find, and not only the first.
@@ -251,10 +251,6 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
     }
     let reads_digits = has_leaf(&from, is_text) && has_leaf(to, DataType::is_numeric);
     let form = if reads_digits { text::before_cast(value, scope)? } else { Form::Cast };
-    if is_text(&from) && to.is_numeric() {
-        as_digits(value, form);
-        return Ok(());
-    }
     if has_leaf(&from, is_bytes) && (to.is_numeric() || has_leaf(to, is_text)) {
         let mut operand = Operand::new(value, scope);
         let target = if to.is_floating() { Target::Double } else { Target::Text };
@@ -269,15 +265,29 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
             None => {}
         }
     }
+    read_digits(value, &from, to, form)
+}
+
+/// Makes decimal digits of all text in `value` that its cast to `to` takes for a number.
+pub fn read_digits(value: &mut Expr, from: &DataType, to: &DataType, form: Form) -> Result<()> {
+    if is_text(from) && to.is_numeric() {
+        as_digits(value, form);
+        return Ok(());
+    }
+    digits(&form).before_cast(value, from, to).map(drop)
+}
+
+pub fn digits(form: &Form) -> Leaves {
     let applies = |from: &DataType, to: &DataType| is_text(from) && to.is_numeric();
     let convert: fn(&_) -> _ = match form {
         Form::Decimal => |it| Form::Decimal.decimal_digits(it),
         Form::Cast => |it| Form::Cast.decimal_digits(it),
+        Form::Doubted { is_cast: true } => |it| Form::Doubted { is_cast: true }.decimal_digits(it),
+        Form::Doubted { .. } => |it| Form::Doubted { is_cast: false }.decimal_digits(it),
         Form::Width(_) => |it| Form::Width(WORD).decimal_digits(it),
         Form::Unknown | Form::Undeclared(_) => |it| Form::Unknown.decimal_digits(it),
     };
-    let digits = Leaves { name: "digits", applies, convert };
-    digits.before_cast(value, &from, to).map(drop)
+    Leaves { name: "digits", applies, convert }
 }
 
 /// A table's binary may be addresses under any name. A `CAST` then fails, but this would give nulls.

@@ -56,6 +56,10 @@ pub enum Kind {
     Piece(Cuts),
     /// Text that need not be a number, but has no hex: a printed time, or a piece of a number.
     NoHex,
+    /// Text among which are decimal digits with zeros before them, perhaps as many as a word has.
+    Padded {
+        has_only_numbers: bool,
+    },
     /// Text of imports, which these commands would make decimal text.
     Undeclared(BTreeSet<String>),
     /// A double that the query has computed, which may lack digits of the number that was meant.
@@ -158,6 +162,11 @@ impl Kind {
         )
     }
 
+    /// Whether its text is known to have no hex.
+    pub fn is_of_numbers(&self) -> bool {
+        matches!(self, Self::DecimalText | Self::NoHex | Self::Padded { has_only_numbers: true })
+    }
+
     /// Those of its text, at any depth.
     pub fn cuts(&self) -> Cuts {
         match self {
@@ -173,6 +182,7 @@ impl Kind {
     pub fn form(&self) -> Form {
         match self {
             Self::DecimalText => Form::Decimal,
+            Self::NoHex | Self::Padded { .. } => Form::Doubted { is_cast: false },
             Self::Undeclared(commands) => {
                 Form::Undeclared(Vec::from_iter(commands.iter().cloned()).join("` and `"))
             }
@@ -215,6 +225,9 @@ impl Kind {
             (kind @ Piece(_), _) | (_, kind @ Piece(_)) => kind,
             (CutText { of_hex: false }, _) | (_, CutText { of_hex: false }) => Piece(Cuts::lost()),
             (NoHex, DecimalText) | (DecimalText, NoHex) => NoHex,
+            (a @ Padded { .. }, b) | (b, a @ Padded { .. }) if !matches!(b, CutText { .. }) => {
+                Padded { has_only_numbers: a.is_of_numbers() && b.is_of_numbers() }
+            }
             (a, b) if a.is_hex() || b.is_hex() => Prefixed,
             (Undeclared(a), Undeclared(b)) => Undeclared(&a | &b),
             (kind @ Undeclared(_), DecimalText) | (DecimalText, kind @ Undeclared(_)) => kind,

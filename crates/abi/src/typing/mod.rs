@@ -9,6 +9,7 @@ mod doubles;
 mod exact;
 mod expression;
 mod hex_text;
+mod implicit;
 mod kind;
 mod operand;
 mod order_guard;
@@ -38,7 +39,7 @@ use rebundle_model::schema::Columns;
 
 use self::comparison::{Test, compare};
 use self::cuts::Cuts;
-pub use self::exact::{Exact, Words};
+pub use self::exact::{Digits, Exact, Words};
 use self::kind::Kind;
 use self::operand::{Operand, shown};
 pub use self::order_guard::ORDER_GUARD;
@@ -62,7 +63,7 @@ pub fn resolve(
     let (plan, kinds) = resolver.plan(plan, &[])?;
     let plan = resolver.cast_cuts.check(plan)?;
     let names = plan.schema().fields().iter().map(|field| field.name().clone());
-    let output = OutputKinds(Kind::Struct(names.zip(kinds).collect()));
+    let output = OutputKinds::new(Kind::Struct(names.zip(kinds).collect()));
     Ok((plan, output))
 }
 
@@ -174,7 +175,7 @@ impl Resolver<'_> {
                 [kinds, of(&aggregate.aggr_expr)].concat()
             }
             LogicalPlan::Values(values) => constants(values, scope)?,
-            LogicalPlan::Union(union) => unite(union, scope.inputs)?,
+            LogicalPlan::Union(union) => unite(union, scope)?,
             LogicalPlan::RecursiveQuery(query) => {
                 let kinds = recur(&query.name, scope.inputs)?;
                 text::check_recursion(&query.recursive_term, &kinds, scope)?;
@@ -328,8 +329,8 @@ fn project(
 }
 
 /// Where a column is a number in every input, gives it one type.
-fn unite(union: &mut Union, inputs: &[Relation]) -> Result<Vec<Kind>> {
-    let mut kinds = Vec::new();
+fn unite(union: &mut Union, scope: &Scope) -> Result<Vec<Kind>> {
+    let (inputs, mut kinds) = (scope.inputs, Vec::new());
     for (at, field) in union.schema.fields().iter().enumerate() {
         let column = inputs.iter().map(|it| (&it.kinds[at], it.schema.field(at).data_type()));
         let signed = column.clone().filter(|it| is_bytes(it.1)).filter_map(|it| it.0.sign()).max();
@@ -346,7 +347,10 @@ fn unite(union: &mut Union, inputs: &[Relation]) -> Result<Vec<Kind>> {
             Some(signed) if column.clone().all(|(kind, ty)| is_number(kind) || ty.is_numeric()) => {
                 Kind::Number { signed }
             }
-            _ => Kind::any_of(column.map(|it| it.0.clone())),
+            _ => {
+                let rounding = implicit::rounding_in_union(union, at, scope);
+                Kind::any_of(column.map(|it| it.0.clone()).chain([rounding]))
+            }
         });
     }
     for (input, relation) in union.inputs.iter_mut().zip(inputs) {
@@ -366,6 +370,7 @@ fn lasting(first: &Kind) -> Kind {
     match first {
         Kind::Number { .. } | Kind::Mixed | Kind::Struct(_) | Kind::Untyped { .. } => first.clone(),
         Kind::BareHex | Kind::Piece(_) | Kind::Rounded => first.clone(),
+        Kind::Padded { .. } => Kind::Padded { has_only_numbers: false },
         _ if first.is_hex() => Kind::Prefixed,
         _ => Kind::Unknown,
     }

@@ -12,7 +12,7 @@ use super::cuts::Cuts;
 use super::exact::Exact;
 use super::kind::{Convention, Kind};
 use super::order_guard::OrderGuard;
-use super::{doubles, text};
+use super::{doubles, implicit, text};
 use crate::arithmetic::{Arithmetic, Operation};
 use crate::bytes::{has_leaf, is_bytes, is_text};
 use crate::decode::Decode;
@@ -98,6 +98,13 @@ impl Scope<'_> {
 
     /// Takes an expression that has been resolved.
     pub fn kind(&self, expr: &Expr) -> Kind {
+        match self.exact {
+            Some(_) => self.as_written(expr),
+            None => Kind::any_of([self.as_written(expr), implicit::rounding(expr, self)]),
+        }
+    }
+
+    fn as_written(&self, expr: &Expr) -> Kind {
         match expr {
             Expr::Alias(alias) => self.kind(&alias.expr),
             Expr::Column(column) => find(self.inputs, column).unwrap_or(Kind::Unknown),
@@ -116,7 +123,7 @@ impl Scope<'_> {
             Expr::ScalarFunction(call)
                 if let Some(words) = self.exact.and_then(|it| it.0(&call.func)) =>
             {
-                words.into()
+                words.kind(&call.args, self)
             }
             _ if !takes_apart(expr) && base_type(&self.data_type(expr)).is_floating() => {
                 doubles::kind(expr, self)

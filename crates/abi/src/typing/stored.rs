@@ -11,23 +11,38 @@ use rebundle_model::TableName;
 use rebundle_model::schema::{Column, ColumnKind, ColumnType, Columns, LITTLE_ENDIAN};
 
 use super::cuts::Cuts;
+use super::exact::Words;
 use super::kind::{Convention, Kind};
 use crate::bytes::{is_bytes, is_text};
 use crate::types::{ADDRESS, WORD};
 
 /// What is known of a query's output columns, by name.
 #[derive(Clone, Debug)]
-pub struct OutputKinds(pub(super) Kind);
+pub struct OutputKinds {
+    kinds: Kind,
+    /// What the types of another dialect say.
+    types: Words,
+}
 
 impl OutputKinds {
+    pub(super) fn new(kinds: Kind) -> Self {
+        Self { kinds, types: Words::None }
+    }
+
+    /// Takes a field for each column.
+    pub fn with_types(self, types: Words) -> Self {
+        Self { types, ..self }
+    }
+
     /// Records it in the columns that store the output.
     pub fn mark(&self, columns: &mut [Column]) {
-        mark_fields(&self.0, columns);
+        mark_fields(&self.kinds, columns);
+        mark_types(&self.types, columns.iter_mut());
     }
 
     /// The `values` of a column, in bytes that sort as its numbers do.
     pub fn sortable(&self, column: &str, values: &ArrayRef) -> Result<ArrayRef, ArrowError> {
-        sortable(&self.0.field(column), values)
+        sortable(&self.kinds.field(column), values)
     }
 }
 
@@ -66,6 +81,10 @@ fn mark(kind: &Kind, column: &mut Column) {
     match &mut column.ty {
         ColumnType::List(item) => mark(kind, item),
         ColumnType::Struct(fields) => mark_fields(kind, fields),
+        ColumnType::Map { key, value } => {
+            mark(&kind.field("key"), key);
+            mark(&kind.field("value"), value);
+        }
         ColumnType::Binary | ColumnType::Fixed(_) => {
             column.kind = match kind {
                 Kind::Number { signed: true } => Some(ColumnKind::Int256),
@@ -79,10 +98,34 @@ fn mark(kind: &Kind, column: &mut Column) {
             column.kind = match kind {
                 Kind::DecimalText => Some(ColumnKind::DecimalText),
                 Kind::BareHex => Some(ColumnKind::BareHex),
+                Kind::Padded { .. } => Some(ColumnKind::PaddedDigits),
                 Kind::Piece(_) | Kind::CutText { of_hex: false } => Some(ColumnKind::CutText),
                 _ => kind.is_hex().then_some(ColumnKind::HexText),
             };
         }
+        _ => {}
+    }
+}
+
+fn mark_types<'a>(types: &Words, columns: impl IntoIterator<Item = &'a mut Column>) {
+    let Words::Fields(fields) = types else { return };
+    for column in columns {
+        let name = column.name.to_lowercase();
+        if let Some((_, ty)) = fields.iter().find(|it| it.0.to_lowercase() == name) {
+            mark_type(ty, column);
+        }
+    }
+}
+
+fn mark_type(ty: &Words, column: &mut Column) {
+    match (ty, &mut column.ty) {
+        (_, ColumnType::List(item)) => mark_type(ty, item),
+        (_, ColumnType::Struct(fields)) => mark_types(ty, fields),
+        (_, ColumnType::Map { key, value }) => mark_types(ty, [&mut **key, value]),
+        (Words::Number { signed }, _) => mark(&Kind::Number { signed: *signed }, column),
+        // A `BIGINT` needs no mark there, and a block column is one whatever it was.
+        (Words::Stored(_), ColumnType::Long) => {}
+        (Words::Stored(kind), _) => column.kind = Some(*kind),
         _ => {}
     }
 }
@@ -97,6 +140,9 @@ impl From<ColumnKind> for Kind {
             ColumnKind::HexText => Self::Prefixed,
             ColumnKind::BareHex => Self::BareHex,
             ColumnKind::CutText => Self::Piece(Cuts::lost()),
+            ColumnKind::PaddedDigits => Self::Padded { has_only_numbers: false },
+            // Trino's types say nothing here.
+            _ => Self::Unknown,
         }
     }
 }
@@ -143,17 +189,21 @@ fn kind(field: &Field, columns: &[Column]) -> Kind {
             };
             Kind::Struct(fields.iter().map(|it| (it.name().clone(), kind(it, columns))).collect())
         }
-        DataType::Map(entries, _) => map_kind(&entries),
+        DataType::Map(entries, _) => map_kind(&entries, column),
         ty if is_bytes(&ty) => by_name(field.name()),
         _ => Kind::Unknown,
     }
 }
 
 /// Writers differ in what they call its two fields.
-fn map_kind(entries: &Field) -> Kind {
-    let Kind::Struct(parts) = kind(entries, &[]) else { return Kind::Unknown };
+fn map_kind(entries: &Field, column: Option<&Column>) -> Kind {
+    let DataType::Struct(fields) = entries.data_type() else { return Kind::Unknown };
+    let columns = match column.map(|it| &it.ty) {
+        Some(ColumnType::Map { key, value }) => vec![Column::clone(key), Column::clone(value)],
+        _ => Vec::new(),
+    };
     let names = ["key", "value"].map(String::from);
-    Kind::Struct(names.into_iter().zip(parts.into_iter().map(|part| part.1)).collect())
+    Kind::Struct(names.into_iter().zip(fields.iter().map(|it| kind(it, &columns))).collect())
 }
 
 /// How the names of a chain's own hashes end, without underscores.

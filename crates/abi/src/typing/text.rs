@@ -5,6 +5,7 @@
 
 use std::mem::take;
 
+use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
@@ -23,6 +24,8 @@ use crate::types::WORD;
 
 pub const BASE_HINT: &str =
     "write `'0x' || x` to read it as hex, or `'+' || x` if its digits are decimal";
+
+const PADDED: Kind = Kind::Padded { has_only_numbers: true };
 
 /// Of a call of a function that makes new text, or lists of it. `None` for any other.
 pub fn of_call(call: &Expr, name: &str, arguments: &[Expr], scope: &Scope) -> Option<Kind> {
@@ -55,7 +58,7 @@ pub fn of_call(call: &Expr, name: &str, arguments: &[Expr], scope: &Scope) -> Op
     Some(match (name, rest) {
         ("lower" | "btrim" | "ltrim" | "rtrim", []) => whole,
         ("substr", [_, len]) | ("left" | "right", [len]) if is(len, 2 * WORD) => {
-            Kind::CutText { of_hex: is_hex }
+            if whole.is_of_numbers() { PADDED } else { Kind::CutText { of_hex: is_hex } }
         }
         ("substr", [place, ..]) if is_hex && is(place, 1) => start,
         ("upper" | "left" | "rpad" | "rtrim", _) if is_hex => start,
@@ -78,7 +81,15 @@ pub fn of_call(call: &Expr, name: &str, arguments: &[Expr], scope: &Scope) -> Op
         ("btrim" | "ltrim" | "rtrim", [characters]) if separates(characters) => uncut(whole),
         _ => {
             let others = rest.iter().filter(|it| constant_text(it).is_none());
-            Kind::any_of([cut(call, text, whole)].into_iter().chain(others.map(|it| {
+            let own = match constant_text(text) {
+                _ if !(whole.is_of_numbers() && may_fill_a_word(name, rest)) => {
+                    cut(call, text, whole)
+                }
+                // Digits in quotes were not made from a number, and may be meant as hex.
+                Some(digits) if name != "repeat" && digits != "0" => Kind::Unknown,
+                _ => PADDED,
+            };
+            Kind::any_of([own].into_iter().chain(others.map(|it| {
                 Some(of_parts([scope.kind(it)]))
                     .filter(|it| *it != Kind::Unknown)
                     .unwrap_or(Kind::Null)
@@ -87,17 +98,27 @@ pub fn of_call(call: &Expr, name: &str, arguments: &[Expr], scope: &Scope) -> Op
     })
 }
 
+fn may_fill_a_word(function: &str, arguments: &[Expr]) -> bool {
+    match (function, arguments.first().and_then(Expr::as_literal)) {
+        ("lpad" | "rpad", Some(ScalarValue::Int64(Some(length)))) => {
+            length % (2 * WORD as i64) == 0
+        }
+        ("lpad" | "rpad" | "repeat", _) => true,
+        _ => false,
+    }
+}
+
 fn uncut(whole: Kind) -> Kind {
     match whole {
         Kind::DecimalText | Kind::NoHex => Kind::NoHex,
-        Kind::Piece(_) => whole,
+        Kind::Piece(_) | Kind::Padded { .. } => whole,
         _ => Kind::Unknown,
     }
 }
 
 /// Of a `call` that may cut digits out of `text`, which is not known to be hex.
 fn cut(call: &Expr, text: &Expr, whole: Kind) -> Kind {
-    if matches!(whole, Kind::DecimalText | Kind::NoHex | Kind::Null) {
+    if whole.is_of_numbers() || whole == Kind::Null {
         return uncut(whole);
     }
     let mut cuts = whole.cuts();
@@ -148,7 +169,20 @@ pub fn joined(parts: &[&Expr], scope: &Scope) -> Kind {
             Kind::BareHex
         }
         (_, [Kind::HexText | Kind::Prefixed, ..]) => Kind::Unknown,
-        _ if kinds.iter().all(|it| matches!(it, Kind::DecimalText | Kind::NoHex)) => Kind::NoHex,
+        _ if kinds.iter().all(Kind::is_of_numbers) => {
+            if kinds.contains(&PADDED) {
+                PADDED
+            } else {
+                Kind::NoHex
+            }
+        }
+        (Some(zeros), [_, others @ ..])
+            if zeros.starts_with('0')
+                && zeros.trim_matches('0').is_empty()
+                && others.iter().all(Kind::is_of_numbers) =>
+        {
+            PADDED
+        }
         _ => of_parts(kinds),
     }
 }
@@ -175,6 +209,7 @@ pub fn before_cast(value: &mut Expr, scope: &Scope) -> Result<Form> {
     let form = match kind.form() {
         _ if elsewhere.are_lost => Form::Unknown,
         Form::Unknown | Form::Undeclared(_) => Form::Cast,
+        Form::Doubted { .. } => Form::Doubted { is_cast: true },
         known => known,
     };
     scope.cast_cuts.replace_with(|it| take(it).and(elsewhere));

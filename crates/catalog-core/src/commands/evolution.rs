@@ -133,14 +133,14 @@ impl Makers {
         }))
     }
 
-    /// Whether the same bytes are other numbers in these two.
+    /// Whether the same stored values have other types in these two.
     pub fn differ_in_type(&self, records: &dyn Records, both: [&Content; 2]) -> Result<bool> {
         if both[0].files.is_empty() {
             return Ok(false);
         }
         let [a, b] = both.map(|it| self.columns(records, it).map(|columns| numbers(&columns)));
         let (a, b) = (a?, b?);
-        let number = |kind: &Option<ColumnKind>| kind.filter(|it| it.is_number());
+        let number = |kind: &Option<ColumnKind>| kind.filter(|it| it.is_type());
         let differ =
             a.iter().any(|(id, kind)| b.get(id).is_some_and(|it| number(it) != number(kind)));
         Ok(differ)
@@ -248,8 +248,9 @@ fn set_columns(
 
 /// The kind of a column with rows of both. Without a kind, a cast would read hex digits as decimal.
 fn mixed(a: Option<ColumnKind>, b: Option<ColumnKind>) -> Option<ColumnKind> {
-    let mut hex = [ColumnKind::BareHex, ColumnKind::CutText, ColumnKind::HexText].into_iter();
-    hex.find(|it| [a, b].contains(&Some(*it))).or(a.filter(|_| a == b))
+    use ColumnKind::{BareHex, CutText, HexText, PaddedDigits};
+    let mut doubtful = [BareHex, CutText, PaddedDigits, HexText].into_iter();
+    doubtful.find(|it| [a, b].contains(&Some(*it))).or(a.filter(|_| a == b))
 }
 
 fn target_of(table: &mut Table) -> &mut Target {

@@ -135,11 +135,18 @@ pub fn keep_shared_numbers(target: &mut [Column], output: &[Column]) {
 }
 
 fn keep_shared_number(column: &mut Column, new: Option<&Column>) {
-    use ColumnType::{List, Struct};
+    use ColumnType::{List, Map, Struct};
     column.kind = column.kind.filter(|_| new.is_some_and(|new| new.kind == column.kind));
     match (&mut column.ty, new.map(|new| &new.ty)) {
         (List(item), Some(List(new))) => keep_shared_number(item, Some(new)),
         (List(item), _) => keep_shared_number(item, None),
+        (Map { key, value }, Some(Map { key: new_key, value: new_value })) => {
+            keep_shared_number(key, Some(new_key));
+            keep_shared_number(value, Some(new_value));
+        }
+        (Map { key, value }, _) => {
+            [key, value].into_iter().for_each(|it| keep_shared_number(it, None))
+        }
         (Struct(fields), Some(Struct(new))) => keep_shared_numbers(fields, new),
         (Struct(fields), _) => keep_shared_numbers(fields, &[]),
         _ => {}

@@ -101,5 +101,5 @@ fn kinds(column: &Column) -> Vec<Option<ColumnKind>> {
         ColumnType::Struct(fields) => fields.iter().flat_map(kinds).collect(),
         _ => Vec::new(),
     };
-    [vec![column.kind.filter(|it| it.is_number())], inner].concat()
+    [vec![column.kind.filter(|it| it.is_type())], inner].concat()
 }

@@ -165,13 +165,14 @@ fn text(kind: Option<ColumnKind>) -> [Column; 1] {
 
 #[test]
 fn a_column_is_hex_while_any_of_its_rows_are() {
-    use ColumnKind::{BareHex, CutText, DecimalText, HexText};
+    use ColumnKind::{BareHex, CutText, DecimalText, HexText, PaddedDigits};
     for (hex, other) in [
         (BareHex, None),
         (BareHex, Some(DecimalText)),
         (BareHex, Some(HexText)),
         (CutText, None),
         (CutText, Some(HexText)),
+        (PaddedDigits, None),
         (HexText, None),
         (HexText, Some(DecimalText)),
     ] {

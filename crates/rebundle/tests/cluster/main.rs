@@ -62,6 +62,7 @@ mod stages;
 mod stale_nodes;
 mod store_faults;
 mod store_policy;
+mod stored_types;
 mod stored_words;
 mod strict_requests;
 mod submit_order;

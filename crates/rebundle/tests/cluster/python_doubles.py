@@ -96,6 +96,17 @@ def wrong_outcomes() -> Iterator[str]:
         if found != str(number):
             yield f"{number} by the hint of read_sql: {found}"
 
+    for interval in ("to_seconds({})", "[{{'a': to_seconds(-{})}}]"):
+        for seconds in (9_000_000_000, 99_999_999_999):
+            query = f"SELECT {interval.format(seconds)} AS lasts, 1::HUGEINT AS total"
+            try:
+                found = str(db.execute(query).df()["lasts"][0])
+            except ValueError as error:
+                found = str(error)
+            right = str(db.sql(query).df()["lasts"][0])
+            if (right if seconds < 10**10 else "over 292 years") not in found:
+                yield f"{query}: {found}"
+
     # The check leaves the other columns, and the order of the rows, as they were.
     others = """SELECT range AS a, 'b'::ENUM('a', 'b') AS a, [range, NULL] AS c, NULL AS d,
         '00000000-0000-0000-0000-000000000001'::UUID AS e, INTERVAL 3 DAY AS f, 'ab'::BLOB AS g,

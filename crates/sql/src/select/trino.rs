@@ -69,7 +69,7 @@ impl Select {
             let Table { rows, columns } = find(tables, &name)?;
             Ok(rebundle_trino::Table { name, schema: rows.schema(), columns })
         };
-        let Lowered { sql, functions } = rebundle_trino::lower(query, &table)?;
+        let Lowered { sql, functions, types } = rebundle_trino::lower(query, &table)?;
         let mut session = session.clone();
         session.config_mut().set_extension(Arc::new(Exact(rebundle_trino::words_of)));
         for function in functions {
@@ -80,6 +80,7 @@ impl Select {
             let (namespace, patches) = (self.namespace.clone(), self.patches.clone());
             Self::of_query(only_query(parser)?, &BTreeMap::new(), namespace, patches)
         })?;
-        lowered.plan_as_written(&session, tables)
+        let (plan, kinds) = lowered.plan_as_written(&session, tables)?;
+        Ok((plan, kinds.with_types(types)))
     }
 }

@@ -16,12 +16,13 @@ mod windows;
 use std::collections::HashSet;
 
 use datafusion::sql::sqlparser::ast;
+use rebundle_abi::Words;
 
 pub use self::calls::has_function;
 use self::scope::{Output, Scope};
 use crate::emit::{Emitter, quoted};
 use crate::types::Type;
-use crate::{Lowered, Result, Table, unsupported};
+use crate::{Lowered, Result, Table, marks, unsupported};
 
 /// Gives the table that these parts of a name mean.
 pub type Tables<'a> = &'a dyn Fn(&[String]) -> Result<Table<'a>>;
@@ -35,7 +36,9 @@ pub fn lower<'a>(query: &ast::Query, tables: Tables<'a>) -> Result<Lowered> {
         return unsupported(format!("an interval as the output `{}`", output.label))
             .map_err(|it| it.hint("write `date_diff('second', a, b)`"));
     }
-    Ok(Lowered { sql: rows.sql, functions: analyzer.emit.functions() })
+    let types = rows.outputs.iter().map(|it| (it.label.clone(), marks::of_type(&it.ty)));
+    let types = Words::Fields(types.collect());
+    Ok(Lowered { sql: rows.sql, functions: analyzer.emit.functions(), types })
 }
 
 struct Analyzer<'a> {

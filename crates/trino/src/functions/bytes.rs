@@ -41,7 +41,7 @@ pub const OVERLOADS: &[Overload] = &[
     }),
     ("to_hex", "varbinary -> varchar", |it| ok(const_hex::encode_upper(it[0].bytes()))),
     ("to_utf8", "varchar -> varbinary", |it| ok(it[0].text().as_bytes())),
-    ("from_utf8", "varbinary -> varchar", |it| ok(&*String::from_utf8_lossy(it[0].bytes()))),
+    ("from_utf8", "varbinary -> varchar", |it| ok(from_utf8(it[0].bytes()))),
     ("to_base64", "varbinary -> varchar", |it| ok(STANDARD.encode(it[0].bytes()))),
     ("from_base64", "varchar -> varbinary!", |it| {
         let text = it[0].text();
@@ -181,6 +181,23 @@ fn exactly<'a>(bytes: &'a Value, width: usize) -> Outcome<&'a [u8]> {
         bytes if bytes.len() == width => Ok(bytes),
         bytes => fail(format!("{width} bytes are needed, and not {}", bytes.len())),
     }
+}
+
+/// Trino replaces a bad sequence once, with as many continuation bytes as its first byte announces.
+fn from_utf8(mut bytes: &[u8]) -> String {
+    let mut text = String::with_capacity(bytes.len());
+    while let Some(valid) = bytes.utf8_chunks().next().map(|it| it.valid()) {
+        text.push_str(valid);
+        let Some((first, rest)) = bytes[valid.len()..].split_first() else { break };
+        let announced = match first.leading_ones() {
+            length @ 2..=6 => length as usize - 1,
+            _ => 0,
+        };
+        let continuing = rest.iter().take(announced).take_while(|it| it.leading_ones() == 1);
+        text.push(char::REPLACEMENT_CHARACTER);
+        bytes = &rest[continuing.count()..];
+    }
+    text
 }
 
 fn zeros(digits: &[u8]) -> usize {

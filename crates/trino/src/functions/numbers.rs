@@ -129,8 +129,13 @@ fn unary(name: &str, value: &Expr) -> Expr {
         }
         .to(&to)
     };
-    let is_native = name == "abs" && matches!(gives, Type::Word { .. });
-    Operation::new(name, kernel).native(is_native.then_some("abs($1)")).call([value.clone()], gives)
+    let native = match (name, &gives) {
+        // The default dialect's is unsigned.
+        ("abs", Type::Word { signed: true }) => Some("to_int256(abs($1))"),
+        ("abs", Type::Word { signed: false }) => Some("abs($1)"),
+        _ => None,
+    };
+    Operation::new(name, kernel).native(native).call([value.clone()], gives)
 }
 
 fn round(value: &Value, digits: i64, ty: &Type, gives: &Type) -> Outcome {

@@ -20,6 +20,7 @@ async fn words_and_bytes_follow_dune() {
         ("s * (-n) + CAST(-n AS INT256)", Some("18")),
         ("-u", Some("-1000")),
         ("abs(s) + sign(s)", Some("6")),
+        ("abs(s) - abs(s * 2)", Some("-7")),
         ("n - u", None),
         ("u + (-1)", None),
         ("u / (n - 3)", None),
@@ -156,5 +157,13 @@ async fn words_are_grouped_and_sorted_by_value() {
         let got = rows(&query).await.unwrap_or_else(|error| panic!("{query}: {error:?}"));
         let got: Vec<_> = got.iter().map(|it| it[0].as_str().unwrap()).collect();
         assert_eq!(got.join(" "), expected, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn a_sequence_that_is_no_utf8_is_replaced_once() {
+    for bad in ["c080", "eda080", "f888808080", "e282", "f09f98", "80", "ff"] {
+        let sql = format!("SELECT from_utf8(b) FROM (VALUES X'61{bad}c3a9{bad}') t(b)");
+        assert_eq!(rows(&sql).await.unwrap(), [json!(["a\u{fffd}é\u{fffd}"])], "{bad}");
     }
 }

@@ -223,3 +223,93 @@ async fn a_cast_takes_the_pieces_that_owe_nothing_to_hex() {
         expect(&[(&format!("({piece})::BIGINT"), expected), (&later, expected)]).await;
     }
 }
+
+#[tokio::test]
+async fn a_cast_that_the_planner_adds_takes_no_hex_for_decimal() {
+    let word = "'0x' || lpad(to_hex(n - 982), 64, '0')";
+    let source = format!(
+        "(SELECT lower(it) AS data, whole FROM (SELECT unnest([{word}, label]) AS it, (n - 982)::TEXT AS whole FROM t) WHERE it <> 'Swap')"
+    );
+    let session = table().await;
+    session
+        .register_batch("calls", query(&session, &format!("SELECT * FROM {source} c")).await)
+        .unwrap();
+    for shape in [
+        "coalesce(#, 0)",
+        "nullif(#, 0)",
+        "greatest(#, 0)",
+        "CAST(least(#, 99.5) AS INT)",
+        "[#, 0][1]",
+        "array_append([#], 0)[1]",
+        "coalesce([#], [0])[1]",
+        "coalesce(named_struct('a', #), named_struct('a', 0))['a']",
+        "18 * CAST(array_has([#], 18) AS INT)",
+        "18 * CAST([#] = [18] AS INT)",
+    ] {
+        for (text, expected) in [
+            ("substr(data, 3, 64)", "a decimal or a hex"),
+            ("right(data, 2)", "a decimal or a hex"),
+            ("'0x' || right(data, 2)", "18"),
+            ("whole", "18"),
+        ] {
+            let sql = format!("SELECT {} FROM calls", shape.replace('#', text));
+            let got = answer(&session, &sql).await;
+            assert!(
+                if expected == "18" { got == expected } else { got.contains(expected) },
+                "{sql}: {got}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_padded_number_is_not_read_as_a_word_of_hex() {
+    let zeros = "0".repeat(64);
+    for padded in [
+        "lpad(n::TEXT, 64, '0')".to_owned(),
+        "lpad('0', 32, '0') || lpad(n::TEXT, 32, '0')".to_owned(),
+        "right(repeat('0', 64) || n::TEXT, 64)".to_owned(),
+        format!("right('{zeros}' || n::TEXT, 64)"),
+    ] {
+        expect(&[
+            (&format!("CAST({padded} AS BIGINT)"), "a decimal or a hex"),
+            (&format!("to_uint256({padded})"), "a decimal or a hex"),
+            (&format!("CAST('+' || {padded} AS BIGINT)"), "1000"),
+            (&format!("CAST(right({padded}, 9) AS BIGINT)"), "1000"),
+            (&format!("coalesce({padded}, 0)"), "1000"),
+        ])
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn an_integer_that_is_chosen_among_doubles_is_not_taken_for_exact() {
+    let session = session();
+    let fees = "SELECT 1234567890123456789 AS wei, 1152921504606846976::DOUBLE AS stored";
+    session.register_batch("fees", query(&session, fees).await).unwrap();
+    let united = |a: &str, b: &str| {
+        format!("(SELECT max(x) FROM (SELECT {a} AS x FROM fees UNION ALL SELECT {b}) u)")
+    };
+    for value in [
+        "least(wei, 5e18)",
+        "coalesce(wei, 0.0)",
+        "nullif(wei, 0.5)",
+        "CASE WHEN wei > 0 THEN wei ELSE 0.0 END",
+        "CASE WHEN wei < 0 THEN 0.0 ELSE wei END",
+        "array_append([0.5], wei)[2]",
+        "coalesce(wei::TEXT, 0.5)",
+        "coalesce(named_struct('a', wei), named_struct('a', 0.5))['a']",
+        "least(1234567890123456789, 5e18)",
+        &united("wei", "0.5"),
+    ] {
+        let got = answer(&session, &format!("SELECT to_uint256({value})::TEXT FROM fees")).await;
+        assert!(got.contains("may have been rounded"), "{value}: {got}");
+    }
+    // A stored double counts by its own value.
+    for value in
+        ["coalesce(stored, 0)", "nullif(stored, wei)", "[stored][wei % 2]", &united("stored", "0")]
+    {
+        let got = answer(&session, &format!("SELECT to_uint256({value})::TEXT FROM fees")).await;
+        assert_eq!(got, "1152921504606846976", "{value}");
+    }
+}
