@@ -68,9 +68,9 @@ passes `--blocks` to such an import never waits, and one that meets no reorg nee
 
 ## What is still not seen
 
-- Two imports that take the same N at the same moment do not compare their shared columns, since neither has a doubt when it is checked.
+- Two appends at the same moment do not compare their shared columns, since neither sees the other's blocks.
 - Of two imports with hashes, one with no rows from N on is not in doubt, though the new fork may have some.
-- A first import is taken to be on the others' fork. So are new blocks, until some import takes a reorg.
+- A first import is taken to be on the others' fork. So are new blocks, until some import takes a reorg or [a shared hash differs](bugs/appends-of-two-forks-are-joined.md).
 
 ## Stored records
 

@@ -20,7 +20,6 @@ use rebundle_model::{Problem, ProblemKind};
 
 pub use commands::commit::read_ahead;
 pub use commands::config::Config;
-pub use commands::declare::prune::plan as plan_declaration;
 pub use commands::requests::{Answer, Command, Edit};
 pub use commands::reservations::newest as newest_seq;
 pub use commands::tables::{PagedImport, left_by, refuse_if_written};
@@ -34,7 +33,7 @@ pub use guards::{chains, checks, columns, erasure, redo};
 pub use lineage::{coverage, ends, inputs};
 pub use machine::{Catalog, lookups_ahead, rehearse};
 pub use messages::{Action, CheckId, Event, Peer};
-pub use state::doubts::{Doubts, Renewal};
+pub use state::doubts::{Doubts, Neighbour, Renewal};
 pub use state::long_reads::{LongRead, LongReadResult, RECORDS_PER_TURN};
 pub use state::notes::{Note, Rare};
 pub use state::retractions::{PresentFiles, Retraction};
@@ -44,6 +43,7 @@ pub use state::sabotage::Sabotaged;
 pub use state::store::Records;
 pub use state::txn::only_confirms;
 pub use state::{records, summaries, thresholds, writers};
+pub use views::declarations::plan as plan_declaration;
 pub use views::{fates, hashes, read, refresh, repairs, tip};
 
 /// A refusal, or with [`ProblemKind::Unavailable`] a failure to read the records.

@@ -4,7 +4,7 @@
 use axum::extract::State;
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::censuses::Stamps;
-use rebundle_catalog_core::chains::{Check, Memo, refuse_broken_links};
+use rebundle_catalog_core::chains::{Check, Memo, refuse_broken_links, refuse_to_follow_orphans};
 use rebundle_catalog_core::records::{Table, TableKind};
 use rebundle_catalog_core::{Records, Result, block_hashes, hashes, read, refresh};
 use rebundle_model::api::tables::{Import, ImportFlags};
@@ -73,9 +73,10 @@ pub async fn refuse_discontinuity(
         return Ok(());
     }
     if let Some(previous) = previous.filter(|_| !flags.replace) {
-        let stamps = stamps.clone();
+        let (stamps, new) = (stamps.clone(), new.clone());
         // The memo would keep what it finds of hashes that may never take effect.
         let check = move |records: &dyn Records| {
+            refuse_to_follow_orphans(records, (&previous, &stamps), &new)?;
             Check::new(records, &Memo::default()).refuse_second_chain(&previous, stamps)
         };
         stored::read(&shared.state, check).await?;

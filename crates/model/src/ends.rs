@@ -58,7 +58,10 @@ impl Ends {
     ) {
         Listing::extend_to(listings, self.kept_until);
         if !self.spans.is_empty() {
-            sources.zip(listings).for_each(|(id, it)| Listing::end_at(it, self.of(id)));
+            for (id, listing) in sources.zip(listings) {
+                Listing::end_at(listing, self.of(id));
+                Listing::begin_at(listing, self.spans.get(&id).map_or(0, |it| it.start));
+            }
         } else if is_refresh || self.until.is_some() {
             Listing::end_together(listings);
         }

@@ -35,6 +35,8 @@ pub struct Making {
     pub claims: Vec<Claim>,
     /// The tables that its recipes read.
     pub inputs: Vec<TableName>,
+    /// The imports whose pruned blocks it has rows from, each with the block before which it is pruned.
+    pub pruned: Vec<(TableName, u64)>,
     pub checks: Checks,
 }
 

@@ -93,6 +93,9 @@ pub struct Readable {
     pub versions: Vec<ReadableVersion>,
     /// Where one of them surely has those rows.
     pub exact: BundleSet,
+    /// The block at which its arm of a union began, which may be inside the first file of a pruned import.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<u64>,
     /// The block at which its arm of a union ended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub until: Option<u64>,

@@ -253,8 +253,8 @@ pub struct Listing {
     /// With `from_block`, the new files that had earlier rows, each followed by any copy of its later ones.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub passed_over: Vec<FileMark>,
-    /// Only in a source's present files: the block before which it is pruned. An import passes over
-    /// the files that end before it.
+    /// Only in a source's present files, and in what a run reads: the block before which it is pruned. An
+    /// import passes over the files that end before it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub keep_from: Option<u64>,
     /// Sorted by first block, and otherwise as they were named or written. This order defines
@@ -314,6 +314,14 @@ impl Listing {
         let files = listing.files.iter().filter_map(|it| it.until(end)).collect();
         let later = BlockRange { start: end, end: u64::MAX }.into();
         *listing = Arc::new(Self::new(&listing.coverage().without(&later), files));
+    }
+
+    /// Leaves the bundles before that block's unread, as for the file that reaches across a pruned import's start.
+    pub fn begin_at(listing: &mut Arc<Self>, start: u64) {
+        let start = start - start % BUNDLE_BLOCKS;
+        if listing.files.first().is_some_and(|it| it.blocks.start < start) {
+            Arc::make_mut(listing).keep_from = Some(start);
+        }
     }
 
     /// Ends it at that block. Gives the files that `go`, whose earlier rows the `copies` have.

@@ -16,6 +16,8 @@ use crate::{blocks, value_hashes};
 const VALUES_PER_SAMPLE: usize = 64;
 /// In fewer blocks with values of their own, two columns may agree by chance.
 const MIN_AGREEING_BLOCKS: usize = 20;
+/// On either side, where no reorg is known.
+const MIN_LACKING_VALUES: usize = 3;
 
 /// The lowest hashes of a column's values in one block.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -27,7 +29,7 @@ type Samples = BTreeMap<(usize, u64), Sample>;
 /// None too if a file cannot be read.
 pub async fn first_mismatch(
     access: &StoreAccess,
-    MatchValues { sides, from }: MatchValues,
+    MatchValues { sides, from, is_unprompted }: MatchValues,
 ) -> anyhow::Result<Option<u64>> {
     let mut both = [Samples::new(), Samples::new()];
     for (side, all) in zip(&sides, &mut both) {
@@ -44,7 +46,15 @@ pub async fn first_mismatch(
     }
     let pairs =
         both[0].iter().filter_map(|(at, own)| Some((at.0, (at.1, [own, both[1].get(at)?]))));
-    Ok(pairs.into_group_map().values().filter_map(|it| of_column(it, from)).min())
+    let blocks = sides[0].blocks.hull().map_or(0, |it| it.end - it.start);
+    let of_column = |(column, pairs): (usize, Vec<_>)| {
+        let first = of_column(&pairs, from)?;
+        let is_dense =
+            |side: &Samples| side.range((column, 0)..(column + 1, 0)).count() as u64 * 2 > blocks;
+        let later = &pairs[pairs.partition_point(|it| it.0 < first)..];
+        (!is_unprompted || both.iter().any(is_dense) && is_lasting(later)).then_some(first)
+    };
+    Ok(pairs.into_group_map().into_iter().filter_map(of_column).min())
 }
 
 fn of_column(blocks: &[(u64, [&Sample; 2])], from: u64) -> Option<u64> {
@@ -58,6 +68,13 @@ fn of_column(blocks: &[(u64, [&Sample; 2])], from: u64) -> Option<u64> {
     // One side alone may lack some, as for a transaction without logs.
     let first = later.iter().find(|it| (0..2).all(|side| !holds(side, it.1)));
     first.filter(|_| (0..2).any(|side| is_shared(&side))).map(|it| it.0)
+}
+
+/// Two filtered exports may differ in a block by chance. Two forks do so in all, and in more than a value or two.
+fn is_lasting(blocks: &[(u64, [&Sample; 2])]) -> bool {
+    let lacking = |[a, b]: [&Sample; 2]| a.lacking_in(b).count().min(b.lacking_in(a).count());
+    let each = blocks.iter().map(|it| lacking(it.1)).collect_vec();
+    !each.contains(&0) && each.iter().sum::<usize>() >= MIN_LACKING_VALUES
 }
 
 async fn samples(side: &Excerpt, input: &Input) -> Result<Samples, Problem> {
@@ -93,6 +110,10 @@ impl Sample {
     }
 
     fn may_be_among(&self, other: &Self) -> bool {
-        self.0.iter().all(|it| other.0.contains(it) || !other.reaches(*it))
+        self.lacking_in(other).next().is_none()
+    }
+
+    fn lacking_in(&self, other: &Self) -> impl Iterator<Item = &u64> {
+        self.0.iter().filter(|it| !other.0.contains(it) && other.reaches(**it))
     }
 }

@@ -12,6 +12,8 @@ use rebundle_model::row_sums::Recorded;
 use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, Coverage, Problem, TableId};
 
 use crate::lineage::coverage;
+use crate::lineage::ends::pruned;
+use crate::lineage::sets::onwards;
 pub use crate::state::censuses::{CensusId, Stamp, Stamps, Trust};
 use crate::state::records::Table;
 use crate::state::retractions::Retractions;
@@ -184,6 +186,8 @@ pub fn refuse_other_rows(
     before: u64,
 ) -> Result<()> {
     let stamps = Stamps::load(records, source.id, source.version)?;
+    // A census still counts the files that were pruned from its bundle.
+    let bundles = bundles.intersection(&onwards(pruned::kept_from(records, source.id)?));
     for (bundle, stamp) in bundles.iter().filter_map(|it| Some((it, stamps.at(it)?))) {
         let Some(census) = records.find(&keys::census(source.id, stamp.census, bundle))? else {
             continue;

@@ -37,6 +37,7 @@ pub(crate) fn declare(
         return Err(Problem::invalid("there is nothing to declare")
             .hint("`rebundle declare --help` lists the options"));
     }
+    pruning.map_or(Ok(()), |it| it.refuse_beside_an_undo(txn))?;
     let before = load::declarations(txn, table.id)?;
     let mut after = before.clone();
     after.complete |= request.complete || request.replaces.is_some();

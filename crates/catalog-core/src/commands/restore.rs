@@ -11,7 +11,7 @@ use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{Problem, TableId, TableName};
 
 use crate::commands::{censuses, declare, reservations, stages, tables};
-use crate::guards::{checks, revisions};
+use crate::guards::{checks, frozen, revisions};
 use crate::lineage::{coverage, inputs};
 use crate::state::censuses::Stamps;
 use crate::state::doubts::Renewal;
@@ -154,6 +154,7 @@ pub(crate) fn restore(
         (EditKind::Published { from, replaced }, mut published) => {
             let replaced = replaced.map(|id| retained(txn, id, name)).transpose()?;
             if let Some((table, replaced)) = published.as_mut().zip(replaced.as_ref()) {
+                frozen::refuse_restore(txn, [replaced, table])?;
                 checks::disinherit(table, replaced);
             }
             let moved = published.map(|table| unpublish(txn, table, &from)).transpose()?;

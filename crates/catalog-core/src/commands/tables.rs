@@ -15,7 +15,7 @@ use rebundle_model::{
 };
 
 use crate::commands::{late_counts, pending_censuses, reservations, uploads};
-use crate::guards::{checks, publishing, revisions};
+use crate::guards::{checks, frozen, publishing, revisions};
 use crate::lineage::doubts;
 use crate::lineage::{arms, coverage, half_rewritten, stale};
 use crate::state::censuses::{CensusId, Stamps, Trust};
@@ -106,8 +106,9 @@ pub fn import(
     let (covered, PageRef { files, rows, bytes, .. }) =
         (import.coverage.blocks.bundles(), import.files.root);
     let totals = Totals { bundles: covered.len(), files, rows, bytes };
-    let is_current = revisions::claim(txn, &[keys::name_revision(&name)], seen)?;
     let old = load::find_table(txn, &name)?;
+    old.iter().try_for_each(|it| doubts::require_compared(txn, it, &import.renewal))?;
+    let is_current = revisions::claim(txn, &[keys::name_revision(&name)], seen)?;
     let mut offers = txn.all(keys::offers_for(&name))?;
     let declared = import.retraction.as_ref().filter(|it| it.is_declared());
     let retracted = declared.map(|it| it.blocks).filter(|it| it.start < it.end);
@@ -259,6 +260,7 @@ pub fn publish(
             return Err(is_source(&name));
         }
         refuse_if_written(txn, &replaced)?;
+        frozen::refuse_publish(txn, [&table, &replaced], allow_shrink)?;
         if !allow_shrink {
             refuse_to_shrink(txn, &table, &replaced)?;
         }
@@ -321,6 +323,12 @@ pub fn drop(txn: &mut Txn, name: &TableName, seen: u64) -> Result<Table> {
 pub fn refuse_if_written(txn: &dyn Records, table: &Table) -> Result<()> {
     let writers = unfinished_users(txn, table.id, |run| run.opened.table == table.id)?;
     refuse_if_any(&writers, ["has", "have"], &format!("not finished writing `{}`", table.name))
+}
+
+pub(crate) fn refuse_while_undone(txn: &dyn Records, table: &Table) -> Result<()> {
+    let undoes = |run: &Run| run.opened.table == table.id && run.rolls_back.is_some();
+    let what = format!("not finished undoing rows of `{}`", table.name);
+    refuse_if_any(&unfinished_users(txn, table.id, undoes)?, ["has", "have"], &what)
 }
 
 /// Whether a user's run may yet change its rows.

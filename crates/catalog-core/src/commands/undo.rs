@@ -18,12 +18,14 @@ use rebundle_model::{
 
 use crate::commands::evolution::Makers;
 use crate::commands::{remake, removal, restore, unchanged};
-use crate::guards::checks;
 use crate::guards::overwrites::BUNDLES_PER_SCAN;
+use crate::guards::{checks, frozen};
+use crate::lineage::ends::pruned::{self, Frozen};
 use crate::lineage::half_rewritten;
 use crate::lineage::history::History;
 use crate::lineage::pinned::Pinned;
 use crate::lineage::reach;
+use crate::lineage::rows::Rows;
 use crate::state::long_reads::long_read;
 use crate::state::records::{Content, Held, Jobs, Progress, Run, Table};
 use crate::state::store::Typed;
@@ -124,8 +126,10 @@ impl Plan {
         let own = Writer { run: run.clone(), seq, bundles, act };
         // What these go on to commit could as well have come just after the open.
         let mut rivals = txn.all(keys::writers_after(self.table.id, RunSeq(0)))?;
+        let read = rivals.iter().flat_map(Writer::inputs).map(|it| it.id).unique();
+        let pruned: Vec<_> = read.map(|it| pruned::kept_from(txn, it)).try_collect()?;
         rivals.retain(|it| it.bundles.intersects(&self.concerns));
-        let (subject, plan) = (("undo", own.clone(), rivals.len()), self.clone());
+        let (subject, plan) = (("undo", own.clone(), rivals.len(), pruned), self.clone());
         long_read(txn, self.concerns.len(), subject, move |records| plan.check_each(records, &own))
     }
 
@@ -133,13 +137,23 @@ impl Plan {
         let history = History::load(records, self.table.id)?.with(own.clone());
         let (mut first, mut stuck, in_flight) = (None, Vec::new(), VecDeque::new());
         let makers = Makers::default();
+        let present = Pinned::now(records, &self.table).rows(&self.concerns)?;
+        let (frozen, mut held) = (Frozen::among(&present)?, Vec::new());
         for bundles in &self.concerns.iter().chunks(lowered(BUNDLES_PER_SCAN) as usize) {
             // What it reads goes with it, so that memory does not grow with the run.
             let mut reads = Txn::new(UnixMillis::default(), records, &in_flight);
             let bundles = bundles.collect_vec();
             preload(&mut reads, bundles.iter().map(|bundle| (&history, *bundle)))?;
             for bundle in bundles {
-                let obstacle = match due(&reads, &history, bundle)? {
+                let due = due(&reads, &history, bundle)?;
+                if let Ok(content) = &due
+                    && frozen.iter().any(|it| it.bundles.contains(bundle))
+                {
+                    let job = JobId { run: own.run.clone(), bundle, generation: 0 };
+                    let (seq, version, content) = (own.seq, self.table.version, content.clone());
+                    held.push(Extent::of(&Held { job, seq, version, content }));
+                }
+                let obstacle = match due {
                     Ok(Some(rows)) => (makers.clash(&reads, &self.table, &rows)?)
                         .map(|_| Obstacle::Columns(rows.made_by().run.clone())),
                     other => other.err(),
@@ -151,7 +165,10 @@ impl Plan {
                 }
             }
         }
-        let Some(mut first) = first else { return Ok(()) };
+        let Some(mut first) = first else {
+            let due = Rows { bases: history.bases(&held), history, held, ..present };
+            return frozen::refuse_undo(&frozen, &due, &self.cannot);
+        };
         if let Obstacle::Unmade { is_redoable, .. } = &mut first {
             *is_redoable &= !matches!(self.act, Act::Restore(_));
         }

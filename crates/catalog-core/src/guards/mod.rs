@@ -5,6 +5,7 @@ pub mod checks;
 pub mod columns;
 pub mod double_apply;
 pub mod erasure;
+pub mod frozen;
 pub mod overwrites;
 pub mod publishing;
 pub mod redo;

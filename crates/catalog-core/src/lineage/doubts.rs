@@ -2,20 +2,33 @@
 
 use std::collections::BTreeMap;
 
-use rebundle_model::TableId;
 use rebundle_model::table::TableVersion;
+use rebundle_model::{Problem, TableId};
 
 use crate::Result;
 use crate::lineage::coverage;
-use crate::state::doubts::{Ledger, Renewal};
+use crate::state::doubts::{Doubts, Ledger, Renewal};
 use crate::state::load;
 use crate::state::records::Table;
 use crate::state::txn::Txn;
 
+/// An import beside this one may have taken a reorg since the `renewal` was checked, so that nobody has compared
+/// the two. That is no refusal: the revision is not used up, and the request's next try is checked anew.
+pub(crate) fn require_compared(txn: &Txn, import: &Table, renewal: &Renewal) -> Result<()> {
+    let Some(from) = renewal.from else { return Ok(()) };
+    let neighbours = Vec::from_iter(renewal.neighbours.iter().map(|it| it.import));
+    let leaders = Doubts::leaders(txn, (import.id, from), &neighbours)?;
+    if leaders.iter().all(|it| renewal.leaders.contains(it)) {
+        return Ok(());
+    }
+    let message = format!("another import took a reorg while `{}` was being checked", import.name);
+    Err(Problem::unavailable(message).hint("nothing has changed; send the request again"))
+}
+
 /// For an `import` that has its present version by the `renewal`.
 pub(crate) fn renew(txn: &mut Txn, import: &Table, renewal: &Renewal) -> Result<()> {
     let mut renewal = renewal.clone();
-    for it in &mut renewal.neighbours {
+    for it in renewal.neighbours.iter_mut().chain(renewal.rivals.iter_mut().map(|it| &mut it.0)) {
         // An import beside this one may have brought blocks since they were looked for.
         if let Some(now) =
             load::whole_table(txn, it.import)?.filter(|now| now.version != it.version)
@@ -23,7 +36,8 @@ pub(crate) fn renew(txn: &mut Txn, import: &Table, renewal: &Renewal) -> Result<
             it.end = coverage::of(txn, &now)?.known.end();
         }
     }
-    let imports = renewal.neighbours.iter().map(|it| it.import).chain([import.id]);
+    let others = renewal.neighbours.iter().chain(renewal.rivals.iter().map(|it| &it.0));
+    let imports = others.map(|it| it.import).chain([import.id]);
     let end = coverage::of(txn, import)?.known.end();
     Ledger::edit(txn, imports, |it| it.renew((import.id, import.version), end, &renewal))
 }

@@ -3,6 +3,7 @@
 //! Sources that are read by the bundle are read to their lowest end. In a union of different chains that
 //! holds for [each arm](unions) by itself. Submits and refresh plans ask here, so they agree.
 
+mod heights;
 pub(crate) mod pruned;
 mod reach;
 mod spans;
@@ -13,6 +14,7 @@ use itertools::{Itertools, iproduct};
 use rebundle_model::ends::{Ends, EndsAnswer, EndsQuestion};
 use rebundle_model::{BlockSet, Coverage, TableId, TableName};
 
+pub(crate) use self::heights::{Heights, LowerChain};
 pub(crate) use self::reach::{Reach, shorter_arm};
 pub(crate) use self::spans::Target;
 pub(crate) use self::unions::Union;
@@ -32,10 +34,18 @@ pub(crate) struct Source {
     pub blocks: BlockSet,
 }
 
+impl Source {
+    /// A file that reaches across the start of a pruned import stays whole, and its earlier `blocks` do not count.
+    pub fn new(records: &dyn Records, pin: Pin, blocks: &BlockSet) -> Result<Self> {
+        let pruned = blocks_before(pruned::kept_from(records, pin.0)?);
+        Ok(Self { pin, blocks: blocks.difference(&pruned) })
+    }
+}
+
 pub fn of_submit(records: &dyn Records, question: &EndsQuestion) -> Result<EndsAnswer> {
     let EndsQuestion { into, target, sources: pins, whole, arms, asked, planned } = question;
     let [read, whole] = [Pinned::all(records, pins)?, Pinned::all(records, whole)?];
-    let source = |it: &Pinned| Result::Ok(Source { pin: it.pin(), blocks: it.blocks()? });
+    let source = |it: &Pinned| Source::new(records, it.pin(), &it.blocks()?);
     let sources: Vec<_> = read.iter().map(source).try_collect()?;
     let table = target.map(|it| load::table_with_id(records, it)).transpose()?.flatten();
     whole.iter().try_for_each(pruned::refuse_to_read_whole)?;
@@ -48,13 +58,15 @@ pub fn of_submit(records: &dyn Records, question: &EndsQuestion) -> Result<EndsA
         let load = |it| Target::load(records, it, &Rows::present(records, it)?.applied()?);
         let mut target = table.as_ref().map(load).transpose()?;
         ends.pruned_until = pruned::start(records, &sources, Some(target.as_ref()))?;
-        pruned::refuse_lower_chain(records, &sources, ends.pruned_until.unwrap_or(0))?;
         target.iter_mut().for_each(|it| it.narrow(asked, &ends.pruned()));
         ends.spans =
             planned.clone().map_or_else(|| union.spans(target.as_ref(), &ends.pruned()), Ok)?;
         retracted = target.map(|it| union.gone(&it, &ends)).transpose()?;
     } else {
         ends.pruned_until = pruned::start(records, &sources, None)?;
+    }
+    if planned.is_none() && table.is_some() {
+        pruned::refuse_lower_chain(&read, ends.pruned_until)?;
     }
     if let Some(table) = table.as_ref().filter(|_| ends.spans.is_empty()) {
         let Shortening { gone, kept_until, unexcused, .. } =

@@ -78,7 +78,8 @@ fn readable(
         versions.push(ReadableVersion { pin: now.pin(), bundles });
     }
     versions.retain(|it| !it.bundles.is_empty());
-    Ok(Readable { repaired, versions, exact, until: then.span.map(|it| it.end) })
+    let (from, until) = then.span.map(|it| (it.start, it.end)).unzip();
+    Ok(Readable { repaired, versions, exact, from, until })
 }
 
 /// The files that have taken the place of those which `bundles` had at `version`.

@@ -61,6 +61,18 @@ pub struct Renewal {
     /// It changes rows from there on, or cannot compare them.
     pub is_reorg: bool,
     pub neighbours: Vec<Neighbour>,
+    /// Those that it has been compared with.
+    pub leaders: Vec<Leader>,
+    /// Without any reorg, a shared column shows each of these to be on another fork, from that block on.
+    pub rivals: Vec<(Neighbour, u64)>,
+}
+
+/// An import that another claims to catch up with.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Leader {
+    pub import: TableId,
+    /// The version in which it took the reorg, unless it has only followed.
+    pub reorg: Option<TableVersion>,
 }
 
 /// Another import that may be of the same chain, where hashes cannot compare the two.
@@ -75,6 +87,18 @@ pub struct Neighbour {
 }
 
 impl Doubt {
+    fn new(taken_by: (TableId, TableVersion), from: u64, until: u64, on: &Neighbour) -> Self {
+        Self {
+            taken_by,
+            from: Some(from),
+            blocks: between(from, on.end),
+            until: Some(until),
+            had_until: Some(on.end),
+            is_disputed: on.is_disputed,
+            cleared: Vec::new(),
+        }
+    }
+
     pub fn from(&self) -> u64 {
         self.from.or(self.blocks.hull().map(|it| it.start)).unwrap_or_default()
     }
@@ -138,9 +162,24 @@ impl Doubts {
         self.0.iter()
     }
 
-    /// Those that a retraction from this block would end.
-    pub fn ended_from(&self, block: u64) -> impl Iterator<Item = &Doubt> {
-        self.iter().filter(move |it| it.awaited().hull().is_some_and(|it| block <= it.start))
+    /// Those of its `neighbours` that an `import` claims to catch up with, by a retraction from that block.
+    pub fn leaders(
+        records: &dyn Records,
+        (import, from): (TableId, u64),
+        neighbours: &[TableId],
+    ) -> Result<Vec<Leader>> {
+        let own = Self::load(records, import)?;
+        let ended = own.iter().filter(|it| it.awaited().hull().is_some_and(|it| from <= it.start));
+        let ended = ended.map(|it| Leader { import: it.taken_by.0, reorg: Some(it.taken_by.1) });
+        let mut found = ended.collect_vec();
+        if !found.is_empty() {
+            for &import in neighbours {
+                let is_clear = Self::load(records, import)?.iter().all(|it| it.open().is_empty());
+                found.extend(is_clear.then_some(Leader { import, reorg: None }));
+            }
+        }
+        found.retain(|it| neighbours.contains(&it.import));
+        Ok(found)
     }
 
     fn push(&mut self, doubt: Doubt) {
@@ -209,20 +248,16 @@ impl Ledger {
             doubt.cleared.extend((!renewed.is_empty()).then_some((version, renewed)));
             doubt.grow(end);
         }
+        for (other, from) in &renewal.rivals {
+            self.of(other.import).push(Doubt::new(taken_by, *from, end.min(other.end), other));
+        }
         let Some(from) = renewal.from else { return };
         for other in renewal.neighbours.iter().filter(|it| renewal.is_reorg || it.is_disputed) {
             let doubts = self.of(other.import);
             // It is recorded as ended, so that undoing that version opens it.
             let taken = doubts.has_taken(other.import, &same).filter(|_| !other.is_disputed);
-            doubts.push(Doubt {
-                taken_by,
-                from: Some(from),
-                blocks: between(from, other.end),
-                until: Some(renewal.until),
-                had_until: Some(other.end),
-                is_disputed: other.is_disputed,
-                cleared: Vec::from_iter(taken.map(|it| (it, onwards(0)))),
-            });
+            let cleared = Vec::from_iter(taken.map(|it| (it, onwards(0))));
+            doubts.push(Doubt { cleared, ..Doubt::new(taken_by, from, renewal.until, other) });
         }
     }
 

@@ -28,6 +28,7 @@ use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::MarksRecord;
 use crate::state::paged::{Slot, Slots};
 use crate::state::provenance::{Holes, Provenance};
+use crate::state::pruned::Pruned;
 use crate::state::records::{
     Area, Decision, FaultsRecord, FinishedRun, Held, Inherited, Jobs, LoggedEdit, Offer, Progress,
     Refusal, Reservation, Reserved, Run, Step, Sweep, Table, UnorderedRun, Upload, Use,
@@ -341,6 +342,10 @@ pub fn last_withdrawal(import: TableId) -> Key<u64> {
 /// Outside [`contents`], so that it is not purged.
 pub fn doubts(import: TableId) -> Key<Doubts> {
     key(format!("witnessed/{import}"))
+}
+
+pub fn pruned(import: TableId) -> Key<Pruned> {
+    key(format!("in/{import}/pruned"))
 }
 
 /// The furthest end of a bundle that an import has lost without a retraction.

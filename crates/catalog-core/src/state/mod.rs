@@ -14,6 +14,7 @@ pub mod marks;
 pub mod notes;
 pub mod paged;
 pub mod provenance;
+pub mod pruned;
 pub mod records;
 pub mod remakes;
 pub mod retractions;

@@ -29,6 +29,7 @@ use crate::state::listings::{Page, PageRef, PageUse};
 use crate::state::marks::MarksRecord;
 use crate::state::paged::PageCells;
 use crate::state::provenance::{Holes, Provenance};
+use crate::state::pruned::Pruned;
 use crate::state::remakes::{LastRemakes, Remake};
 use crate::state::retractions::Retractions;
 use crate::state::succession::Successor;
@@ -79,6 +80,7 @@ stored_records![
     PendingCensus,
     Progress,
     Provenance,
+    Pruned,
     RangeSummary,
     Refusal,
     Remake,

@@ -1,5 +1,6 @@
 //! Answers for users, each from one snapshot.
 
+pub mod declarations;
 pub mod fates;
 pub mod hashes;
 pub mod read;

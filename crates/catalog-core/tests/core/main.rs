@@ -22,6 +22,7 @@ mod old_lineage;
 mod opens;
 mod pages;
 mod panics;
+mod pruning;
 mod redo;
 mod redo_sources;
 mod repairs;

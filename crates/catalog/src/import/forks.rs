@@ -1,5 +1,7 @@
 //! Whether a source's next version is on another fork: by its block hashes, or else by its rows.
 
+mod shared_columns;
+
 use std::slice::from_ref;
 
 use rebundle_catalog_core::censuses::{NewCensus, Stamps};
@@ -9,11 +11,11 @@ use rebundle_catalog_core::{
 };
 use rebundle_model::api::tables::Import;
 use rebundle_model::chains::Divergence;
-use rebundle_model::inspection::{CompareCopies, Excerpt, MatchValues};
+use rebundle_model::inspection::CompareCopies;
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::SourceFile;
-use rebundle_model::{BlockRange, BlockSet, TableId};
+use rebundle_model::{BlockRange, BlockSet};
 use rebundle_node::Caller;
 use rebundle_sources::columns::{find, merge};
 
@@ -21,10 +23,6 @@ use crate::{Shared, stored};
 
 /// One worker reads their rows. Earlier ones count as unread.
 const MAX_BLOCKS_READ: u64 = 10_000;
-/// In these before a reorg, two sources show which of their columns agree.
-const BLOCKS_BEFORE: u64 = 500;
-/// Those columns are compared in these, which allow for an import that begins well before the fork.
-const BLOCKS_AFTER: u64 = 2000;
 
 /// A source's present version, and the next, whose hashes have been recorded under these `stamps`.
 pub struct Versions<'a> {
@@ -53,15 +51,17 @@ impl Versions<'_> {
             (*retraction, changed) = stored::read(&shared.state, find).await?;
         }
         let Some(retraction) = retraction else {
-            return Ok((Renewal { blocks: named, ..Renewal::default() }, changed));
+            let rivals = self.rivals(shared, caller).await?;
+            return Ok((Renewal { blocks: named, rivals, ..Renewal::default() }, changed));
         };
         let (from, id, stamps) = (retraction.blocks.start, table.id, self.stamps.clone());
         let find = move |it: &dyn Records| {
             let neighbours = chains::neighbours(it, (&table, &stamps), from)?;
-            let ahead = ahead(it, id, from, neighbours.iter().map(|it| it.0.id))?;
-            Ok((neighbours, ahead, read::declarations(it, id)?.stamps))
+            let others = Vec::from_iter(neighbours.iter().map(|it| it.0.id));
+            let leaders = Doubts::leaders(it, (id, from), &others)?;
+            Ok((neighbours, leaders, read::declarations(it, id)?.stamps))
         };
-        let (neighbours, ahead, declared) = stored::read(&shared.state, find).await?;
+        let (neighbours, leaders, declared) = stored::read(&shared.state, find).await?;
         let is_stamp = |it: &SourceColumn| declared.contains(&it.name);
         let (mut renewed, mut is_reorg) = (retraction.taken(), true);
         let known = self.old.listing.coverage().known;
@@ -80,31 +80,17 @@ impl Versions<'_> {
             until: known.end().max(self.new.listing.coverage().known.end()),
             is_reorg,
             neighbours: Vec::new(),
+            leaders,
+            rivals: Vec::new(),
         };
         for (table, mut other) in neighbours {
-            if from < other.end && ahead.contains(&table.id) {
+            if from < other.end && renewal.leaders.iter().any(|it| it.import == table.id) {
                 let blocks = BlockRange { start: from, end: other.end };
                 other.is_disputed = self.is_disputed(shared, caller, &table, blocks).await?;
             }
             renewal.neighbours.push(other);
         }
         Ok((renewal, changed))
-    }
-
-    /// Whether a column that it shares with an `other` import shows two forks in these `blocks`.
-    async fn is_disputed(
-        &self,
-        shared: &Shared,
-        caller: &Caller,
-        other: &Table,
-        blocks: BlockRange,
-    ) -> Result<bool> {
-        let current = super::current(shared, &other.name).await?.filter(|it| it.0.id == other.id);
-        let Some(question) = current.and_then(|it| matching([self.new, &it.1], blocks)) else {
-            return Ok(false);
-        };
-        let keys = super::keys_of(caller, shared.node.settings())?;
-        Ok(shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?.is_some())
     }
 
     /// Rows are compared without their stamps.
@@ -168,46 +154,4 @@ impl Versions<'_> {
         let found = shared.inspector.ask_with(keys, Asker::User(caller.name()), question).await?;
         Ok(Divergence { unread: found.unread.union(&earlier), ..found })
     }
-}
-
-/// Those of the `others` that an `import` claims to catch up with, by a retraction from that block.
-fn ahead(
-    records: &dyn Records,
-    import: TableId,
-    from: u64,
-    others: impl Iterator<Item = TableId>,
-) -> Result<Vec<TableId>> {
-    let own = Doubts::load(records, import)?;
-    let mut found = Vec::from_iter(own.ended_from(from).map(|it| it.taken_by.0));
-    if !found.is_empty() {
-        for other in others {
-            let is_clear = Doubts::load(records, other)?.iter().all(|it| it.open().is_empty());
-            found.extend(is_clear.then_some(other));
-        }
-    }
-    Ok(found)
-}
-
-/// None if they share no column.
-fn matching(
-    both: [&Import; 2],
-    BlockRange { start: from, end }: BlockRange,
-) -> Option<MatchValues> {
-    let blocks =
-        BlockRange { start: from.saturating_sub(BLOCKS_BEFORE), end: end.min(from + BLOCKS_AFTER) };
-    let is_shared = |own: &&SourceColumn| {
-        both.iter().all(|it| it.block_column != own.name && find(&it.columns, &own.name).is_some())
-    };
-    let names = Vec::from_iter(both[0].columns.iter().filter(is_shared).map(|it| &it.name));
-    let has_rows = |it: &&SourceFile| it.rows > 0 && blocks.overlaps(it.blocks);
-    let sides = both.map(|Import { columns, block_column, listing }| {
-        let read = names.iter().copied().chain([block_column]);
-        Excerpt {
-            files: listing.files.iter().filter(has_rows).cloned().collect(),
-            columns: read.filter_map(|it| find(columns, it)).cloned().collect(),
-            block_column: block_column.clone(),
-            blocks: blocks.into(),
-        }
-    });
-    (!names.is_empty()).then_some(MatchValues { sides, from })
 }

@@ -97,7 +97,9 @@ impl<L: AsyncFn(&Arc<RunPlan>) -> Result<Loaded, Problem>> Replay<'_, L> {
             reading.into_iter().map(|it| self.input(it)).unzip();
         let until = step.until.filter(|it| *it > outer.task.bundle.first_block());
         for (files, source) in inputs.iter_mut().zip(&step.sources) {
-            if let Some(end) = source.readable.until.or(until) {
+            if source.readable.from >= Some(outer.task.bundle.blocks().end) {
+                files.clear();
+            } else if let Some(end) = source.readable.until.or(until) {
                 *files = files.iter().filter_map(|it| it.until(end)).collect();
             }
         }

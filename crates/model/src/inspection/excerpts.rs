@@ -36,6 +36,8 @@ pub struct MatchValues {
     pub sides: [Excerpt; 2],
     /// The blocks before this one show which values they share.
     pub from: u64,
+    /// No reorg is known, so only a mismatch counts that goes on to the last block, beside a side with every block.
+    pub is_unprompted: bool,
 }
 
 impl Question for MatchValues {

@@ -238,7 +238,7 @@ fn step(
         let (pin, bundles) =
             (planned(read).filter(|it| it.id != pass.target.id)?.clone(), pass.bundles.clone());
         let versions = vec![ReadableVersion { pin, bundles: bundles.clone() }];
-        Some((read.id, Readable { repaired: Vec::new(), versions, exact: bundles, until: None }))
+        Some((read.id, Readable { versions, exact: bundles, ..Readable::default() }))
     };
     let mut own = spec.clone();
     own.sources.retain(|it| planned(it).is_some());

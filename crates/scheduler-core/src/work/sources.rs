@@ -167,7 +167,8 @@ impl Source {
     }
 
     fn files_in(&self, blocks: BlockRange) -> impl Iterator<Item = &SourceFile> {
-        self.candidates(blocks).filter(move |file| file.blocks.overlaps(blocks))
+        let is_kept = blocks.end > self.listing.keep_from.unwrap_or(0);
+        self.candidates(blocks).filter(move |file| is_kept && file.blocks.overlaps(blocks))
     }
 
     /// The files that begin near enough to reach these blocks, in the listing's order.

@@ -7,6 +7,7 @@ mod decimals;
 mod guessed_types;
 mod inspect;
 mod meanings;
+mod pruned;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -122,6 +123,7 @@ pub async fn begin(
     }
 
     let listed = inputs(access, appended.iter().flat_map(|it| it.listing.files.clone()))?;
+    let given = found.len();
     let (mut kept, mut again, survey) = (Vec::new(), Vec::new(), Survey::default());
     if appended.is_some() {
         append::Sorted { new: found, kept, again } =
@@ -150,6 +152,13 @@ pub async fn begin(
         files.into_iter().partition(|it| it.input.file.rows > 0);
     if !is_lookup {
         crate::mark_counted(&mut files, &empty).await?;
+    }
+
+    if let Some(from) = previous.as_ref().and_then(|it| it.listing.keep_from) {
+        pruned::refuse_new_chain((&files, &kept), from)?;
+        if flags.append && files.len() == given {
+            pruned::refuse_if_all(&files, from)?;
+        }
     }
 
     // An empty file's columns count only if there is no other, since it gives them no values.

@@ -5,19 +5,25 @@
 
 use itertools::Itertools;
 use rebundle_model::api::tables::Import;
+use rebundle_model::chains::ChainName;
 use rebundle_model::declarations::Declare;
-use rebundle_model::{BUNDLE_BLOCKS, Problem, TableName};
+use rebundle_model::table::Listing;
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Problem, TableName};
 
 use crate::commands::requests::Edit;
 use crate::commands::tables::{self, PagedImport};
+use crate::lineage::ends::{Heights, LowerChain, pruned};
 use crate::lineage::history::History;
-use crate::lineage::{coverage, inputs, recipes};
+use crate::lineage::pinned::Pinned;
+use crate::lineage::sets::blocks_before;
+use crate::lineage::{coverage, drift, inputs, recipes};
 use crate::state::censuses::Stamps;
 use crate::state::marks::{self, Input, Marks};
+use crate::state::pruned::Pruned;
 use crate::state::records::{Table, TableKind};
 use crate::state::txn::Txn;
 use crate::state::writers::Recipe;
-use crate::state::{keys, load};
+use crate::state::{keys, load, stages};
 use crate::{Records, Result};
 
 /// An import's next version.
@@ -26,10 +32,13 @@ pub struct Pruning {
     import: PagedImport,
     stamps: Stamps,
     marks: Marks,
+    pruned: Pruned,
+    /// The tables of production that read it. A stage that is behind must not stop the daily job.
+    pub(crate) readers: Vec<Table>,
 }
 
-/// The edit that carries out a declaration.
-pub fn plan(records: &dyn Records, name: TableName, request: Declare) -> Result<Edit> {
+/// The edit that carries out a declaration, if the readers are not behind.
+pub(crate) fn plan(records: &dyn Records, name: TableName, request: Declare) -> Result<Edit> {
     let table = load::table(records, &name)?;
     let (Some(from), TableKind::Imported(columns)) = (request.keep_from, &table.kind) else {
         return Ok(Edit::Declare(name, request));
@@ -40,14 +49,22 @@ pub fn plan(records: &dyn Records, name: TableName, request: Declare) -> Result<
     if from == before {
         return Ok(Edit::Declare(name, Declare { keep_from: Some(from), ..request }));
     }
-    refuse_if_needed(records, &table, from)?;
+    refuse_to_lose_a_chain(records, (&table, &listing), from)?;
+    let readers = readers(records, &table, from)?;
+    let marks = inputs::import_marks(records, table.id, table.version)?;
+    let (gone, going) = (blocks_before(before), BlockRange { start: before, end: from }.into());
+    let earlier = Pruned::load(records, table.id)?;
+    let mut last = marks::within(&earlier.marks.map(), &gone.bundles());
+    last.extend(marks::within(&marks, &BlockSet::bundles(&going)));
+    let blocks = listing.coverage().blocks.intersection(&going);
+    let blocks = blocks.union(&earlier.blocks.intersection(&gone));
+    let pruned = Pruned { blocks, marks: Marks::of(&last) };
     listing.prune(from);
     let stamps = Stamps::load(records, table.id, table.version)?.within(&listing.covered);
-    let marks = inputs::import_marks(records, table.id, table.version)?;
     let marks = Marks::of(&marks::within(&marks, &listing.covered));
     let (columns, block_column) = (columns.clone(), table.block_column.clone());
     let import = PagedImport::new(Import { columns, block_column, listing })?;
-    Ok(Edit::Prune(name, request, Box::new(Pruning { import, stamps, marks })))
+    Ok(Edit::Prune(name, request, Box::new(Pruning { import, stamps, marks, pruned, readers })))
 }
 
 fn check_block(import: &Table, from: u64, before: u64, end: u64) -> Result<()> {
@@ -81,57 +98,111 @@ fn check_block(import: &Table, from: u64, before: u64, end: u64) -> Result<()> {
     Err(Problem::invalid(message).hint(hint))
 }
 
-/// Refused while some table's later rows would need the blocks before that one.
-fn refuse_if_needed(records: &dyn Records, import: &Table, from: u64) -> Result<()> {
-    let name = &import.name;
-    let is_import = |input: &Input| input.name == *name || input.id == import.id;
-    for table in load::tables(records)?.iter().filter(|it| matches!(it.kind, TableKind::Target(_)))
-    {
+/// The next files of a chain that ends before that block would be taken for pruned ones.
+fn refuse_to_lose_a_chain(
+    records: &dyn Records,
+    (import, listing): (&Table, &Listing),
+    from: u64,
+) -> Result<()> {
+    // Chains that only folders name are in no index.
+    let ends =
+        listing.files.iter().filter_map(|it| Some((it.origin.chain.as_deref()?, it.blocks.end)));
+    let ends = ends.map(|(chain, end)| (ChainName::new(chain).0, end)).into_grouping_map().max();
+    let by_folder = ends.values().copied().min().filter(|it| ends.len() > 1 && *it < from);
+    let heights = [Heights::of(&Pinned::now(records, import))?];
+    let by_rows = Heights::lower_chain(&heights, from)?.map(|it| it.end);
+    let Some(end) = by_folder.into_iter().chain(by_rows).min() else { return Ok(()) };
+    let table = &import.name;
+    Err(Problem::conflict(format!(
+        "`{table}` cannot be pruned before block {from}: one of its chains ends sooner, so nothing \
+         of that would be left"
+    ))
+    .hint(format!("import each chain under a name of its own{}", or_up_to(records, import, end)?)))
+}
+
+/// The rest of a hint, if more can be pruned before the `end` of a lower chain.
+fn or_up_to(records: &dyn Records, import: &Table, end: u64) -> Result<String> {
+    let (name, from) = (&import.name, end - end % BUNDLE_BLOCKS);
+    let is_more = from > pruned::kept_from(records, import.id)?;
+    Ok(if is_more {
+        format!(". Or `rebundle declare {name} --keep-from {from}`")
+    } else {
+        String::new()
+    })
+}
+
+/// Those of production. Refused if the later rows of one would need the blocks before that one.
+fn readers(records: &dyn Records, import: &Table, from: u64) -> Result<Vec<Table>> {
+    let is_import = |input: &Input| input.name == import.name || input.id == import.id;
+    let mut readers = Vec::new();
+    for table in load::tables(records)?.into_iter().filter(|it| !it.is_import()) {
         let history = History::load(records, table.id)?;
-        if !history.standing().flat_map(|it| it.1.tables()).any(is_import) {
+        if !history.standing().flat_map(|it| it.1.tables()).any(is_import)
+            || stages::around(records, &table.name)?.is_some()
+        {
             continue;
         }
         let found = recipes::of(records, &history)?;
         let runs = found.bundles.keys().chain(found.unknown.iter().map(|it| &it.claimed));
-        for Recipe { inputs, whole, .. } in runs.flatten().unique().map(|it| history.recipe(*it)) {
-            let reader = &table.name;
-            if whole.iter().any(is_import) {
-                return Err(Problem::conflict(format!(
-                    "`{name}` cannot be pruned: the function of `{reader}` reads it whole"
-                ))
-                .hint(format!(
-                    "copy what that needs of it to a table, and run a function into `{reader}` that \
-                     reads the copy. Or `rebundle drop {reader}`"
-                )));
-            }
-            let is_arm = inputs.iter().any(|it| is_import(it) && it.span.is_some());
-            for source in inputs.iter().filter(|_| is_arm) {
-                let Some(source) = source.table_now(records)? else { continue };
-                let end = coverage::of(records, &source)?.blocks.end();
-                if end < from {
-                    return Err(Problem::conflict(format!(
-                        "`{name}` cannot be pruned before block {from}: `{reader}` has its rows in \
-                         the bundles that `{}` of another chain has yet to reach",
-                        source.name
-                    ))
-                    .hint(format!(
-                        "copy it to a table, and take the union of that. Or `rebundle declare {name} \
-                         --keep-from {}`",
-                        end - end % BUNDLE_BLOCKS
-                    )));
-                }
-            }
+        let recipes = runs.flatten().unique().map(|it| history.recipe(*it));
+        for recipe in recipes.filter(|it| it.tables().any(is_import)) {
+            let is_whole = recipe.whole.iter().any(is_import);
+            refuse_if_needed(records, (import, from), (&table, recipe), is_whole)?;
         }
+        readers.push(table);
     }
-    Ok(())
+    Ok(readers)
+}
+
+/// By a `reader` with this `recipe`, which reads the import.
+fn refuse_if_needed(
+    records: &dyn Records,
+    (import, from): (&Table, u64),
+    (table, recipe): (&Table, &Recipe),
+    is_whole: bool,
+) -> Result<()> {
+    let (name, reader) = (&import.name, &table.name);
+    if is_whole || drift::has_moving_rows(records, table)? {
+        let why = match is_whole {
+            true => format!("the function of `{reader}` reads it whole"),
+            false => {
+                format!("`{reader}` reads it, and later blocks may move that table's earlier rows")
+            }
+        };
+        return Err(Problem::conflict(format!("`{name}` cannot be pruned: {why}")).hint(format!(
+            "copy what that needs of it to a table, and run a function into `{reader}` that reads \
+             the copy. Or `rebundle drop {reader}`"
+        )));
+    }
+    let mut heights = Vec::new();
+    for input in recipe.inputs.iter().filter(|it| it.id != table.id) {
+        let source = input.table_now(records)?.map(|it| Heights::of(&Pinned::now(records, &it)));
+        heights.extend(source.transpose()?);
+    }
+    let Some(LowerChain { table: lower, end }) = Heights::lower_chain(&heights, from)? else {
+        return Ok(());
+    };
+    Err(Problem::conflict(format!(
+        "`{name}` cannot be pruned before block {from}: `{reader}` has its rows in the bundles that \
+         a chain of `{lower}` has yet to reach"
+    ))
+    .hint(format!("copy it to a table, and take the union of that{}", or_up_to(records, import, end)?)))
+}
+
+impl Pruning {
+    /// An undo is judged at its open, when a refresh could still make whatever it takes.
+    pub(super) fn refuse_beside_an_undo(&self, txn: &Txn) -> Result<()> {
+        self.readers.iter().try_for_each(|it| tables::refuse_while_undone(txn, it))
+    }
 }
 
 /// Gives the import as it is afterwards. If no file goes, it has the same version.
 pub(super) fn apply(txn: &mut Txn, table: &Table, pruning: &Pruning) -> Result<Table> {
-    let Pruning { import, stamps, marks } = pruning;
+    let Pruning { import, stamps, marks, .. } = pruning;
     // It lists no new upload, so no bucket is compared.
     let (name, seen) = (table.name.clone(), load::revision(txn)?);
     let pruned = tables::import(txn, name, import, stamps, table.id, "", seen)?;
+    txn.put(keys::pruned(table.id), &pruning.pruned);
     if pruned.version != table.version {
         // A refresh that is under way plans again.
         txn.put(keys::last_withdrawal(table.id), &pruned.version.0);

@@ -69,7 +69,7 @@ impl Input {
         each.map(|it| self.with_stamps(records, &it)).flatten_ok().collect()
     }
 
-    fn with_stamps(&self, records: &dyn Records, stamps: &Stamps) -> Result<Option<Self>> {
+    pub fn with_stamps(&self, records: &dyn Records, stamps: &Stamps) -> Result<Option<Self>> {
         let chains = Self::of_import(records, &self.source, (self.import, stamps))?;
         Ok(chains.into_iter().find(|it| it.name == self.name))
     }

@@ -16,6 +16,7 @@ mod mixed;
 mod occupants;
 mod orphans;
 mod retracted;
+mod seams;
 
 use std::collections::BTreeSet;
 use std::iter::zip;
@@ -32,6 +33,7 @@ pub use self::doubts::{divergence, neighbours};
 use self::input::Input;
 pub(crate) use self::occupants::refuse_if_outdated;
 pub(crate) use self::retracted::Orphans;
+pub use self::seams::refuse_to_follow_orphans;
 use crate::lineage::pinned::Pinned;
 use crate::state::provenance::{Imports, Provenance};
 use crate::state::records::Table;

@@ -187,6 +187,13 @@ impl Check<'_> {
             for heir in heirs {
                 unordered = unordered.difference(&self.has_left_for(heir, [new, old], &stake)?);
             }
+            // The new rows' import has had the old ones' hashes, and has retracted them for those that it has now.
+            if let Some(now) = new_now.as_ref().filter(|_| !unordered.is_empty()) {
+                let present = unordered.difference(&self.differing([new, now], &stake)?.bundles());
+                for former in new.before_reorgs(self.records, &present)? {
+                    unordered = unordered.difference(&self.has_left_for(&former, pair, &present)?);
+                }
+            }
         }
         if let Some(now) = &old_now {
             let followed = self.has_left_for(now, [new, old], &stake)?;

@@ -1,15 +1,58 @@
-//! Tables keep the bundles that they made from an import's pruned blocks. Those are never due again.
+//! Tables keep the bundles that they made from an import's pruned blocks. Those are *frozen*: never due again.
+//!
+//! That follows from what each bundle read and from the import's `keep_from`. So it ends with a restore of the
+//! import, or once the bundle is made from another.
 
 use itertools::Itertools;
 use rebundle_model::{BundleSet, Problem, TableId};
 
-use super::{Source, Target};
+use super::{Heights, LowerChain, Source, Target};
 use crate::lineage::applied::Applied;
 use crate::lineage::pinned::Pinned;
-use crate::lineage::sets::try_united;
-use crate::lineage::stale::Sources;
+use crate::lineage::rows::Rows;
+use crate::lineage::sets::{try_united, united};
+use crate::lineage::stale::{self, Sources};
 use crate::state::load;
+use crate::state::marks::Input;
+use crate::state::records::{Dependence, Table};
 use crate::{Records, Result};
+
+/// The bundles of a table that one import's pruning has frozen.
+pub(crate) struct Frozen {
+    pub import: Table,
+    pub keep_from: u64,
+    pub bundles: BundleSet,
+    /// What they read of it.
+    pub read: Vec<Dependence>,
+}
+
+impl Frozen {
+    pub fn among(rows: &Rows) -> Result<Vec<Self>> {
+        Self::of(rows.records, rows.table.id, &rows.applied()?)
+    }
+
+    /// Of a `table` with these functions behind its rows.
+    pub fn of(records: &dyn Records, table: TableId, applied: &[Applied]) -> Result<Vec<Self>> {
+        let (sources, mut all) = (Sources::new(records), Vec::<Self>::new());
+        for read in stale::direct(table, applied).iter().filter(|it| !it.is_whole) {
+            let read = read.within(&pruned_since(&sources, &read.input)?);
+            let Some(import) = sources.table(&read.input)?.filter(|_| !read.bundles.is_empty())
+            else {
+                continue;
+            };
+            match all.iter_mut().find(|it| it.import.id == import.id) {
+                Some(known) => known.read.push(read),
+                None => {
+                    let (keep_from, bundles) =
+                        (kept_from(records, import.id)?, BundleSet::default());
+                    all.push(Self { import, keep_from, bundles, read: vec![read] });
+                }
+            }
+        }
+        all.iter_mut().for_each(|it| it.bundles = united(it.read.iter().map(|it| &it.bundles)));
+        Ok(all)
+    }
+}
 
 /// 0 for a target, and for an import that has all its blocks.
 pub(crate) fn kept_from(records: &dyn Records, table: TableId) -> Result<u64> {
@@ -37,9 +80,16 @@ pub(crate) fn start(
 pub(crate) fn made_from(sources: &Sources, applied: &[Applied]) -> Result<BundleSet> {
     let inputs =
         applied.iter().flat_map(|it| it.recipe.inputs.iter().map(|own| (own, &it.bundles)));
-    try_united(inputs.map(|(it, bundles)| {
-        Ok(sources.pruned(it)?.intersection(bundles).intersection(&it.bundles()))
-    }))
+    try_united(inputs.map(|(it, bundles)| Ok(pruned_since(sources, it)?.intersection(bundles))))
+}
+
+/// Those of the bundles that were read of an `input` which have been pruned.
+fn pruned_since(sources: &Sources, input: &Input) -> Result<BundleSet> {
+    let pruned = sources.pruned(input)?;
+    if pruned.is_empty() {
+        return Ok(pruned);
+    }
+    Ok(pruned.intersection(&input.bundles()).intersection(&BundleSet::covering([input.read()])))
 }
 
 pub(super) fn refuse_to_read_whole(Pinned { records, table, .. }: &Pinned) -> Result<()> {
@@ -53,18 +103,16 @@ pub(super) fn refuse_to_read_whole(Pinned { records, table, .. }: &Pinned) -> Re
     }
 }
 
-/// For a union of chains that writes nothing before `start`. No row of such a source could reach the table.
-pub(super) fn refuse_lower_chain(
-    records: &dyn Records,
-    sources: &[Source],
-    start: u64,
-) -> Result<()> {
-    let Some(source) = sources.iter().find(|it| it.blocks.end() < start) else { return Ok(()) };
-    let name = load::table_with_id(records, source.pin.0)?.map(|it| it.name).into_iter().join("");
+/// For a run that writes nothing before `start`. The next rows of such a chain could not reach the table.
+pub(super) fn refuse_lower_chain(sources: &[Pinned], start: Option<u64>) -> Result<()> {
+    let Some(start) = start else { return Ok(()) };
+    let heights: Vec<_> = sources.iter().map(Heights::of).try_collect()?;
+    let Some(LowerChain { table, end }) = Heights::lower_chain(&heights, start)? else {
+        return Ok(());
+    };
     Err(Problem::invalid(format!(
-        "`{name}` ends at block {}, and the table's bundles before {start} cannot be made again, since \
-         another source has been pruned",
-        source.blocks.end()
+        "a chain of `{table}` ends at block {end}, and the table's bundles before {start} cannot be \
+         made again, since another source has been pruned"
     ))
     .hint("write a new table, from the union of this one and that source"))
 }

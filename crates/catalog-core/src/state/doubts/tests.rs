@@ -38,7 +38,11 @@ impl World {
             is_disputed: false,
         }));
         let (blocks, until) = (onwards(from), self.ends[at]);
-        self.renew(at, &Renewal { blocks, from: Some(from), until, is_reorg, neighbours });
+        let from = Some(from);
+        self.renew(
+            at,
+            &Renewal { blocks, from, until, is_reorg, neighbours, ..Renewal::default() },
+        );
     }
 
     fn append(&mut self, at: usize, end: u64, is_named: bool) {

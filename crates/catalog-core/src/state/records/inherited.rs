@@ -4,7 +4,7 @@ use rebundle_model::{BundleId, BundleSet, TableId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::state::marks::{Input, MarkMap, Marks};
+use crate::state::marks::{self, Input, MarkMap, Marks};
 
 /// Some bundles, and one of the tables that they were made from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -29,6 +29,16 @@ pub struct Inherited {
 }
 
 impl Dependence {
+    #[must_use]
+    pub(crate) fn within(&self, bundles: &BundleSet) -> Self {
+        Self { bundles: self.bundles.intersection(bundles), ..self.clone() }
+    }
+
+    /// Those that were read for its bundles.
+    pub(crate) fn marks(&self) -> MarkMap {
+        marks::within(&self.input.marks.map(), &self.bundles)
+    }
+
     /// Those of its bundles whose input no longer has the marks that were read.
     pub(crate) fn changed(&self, now: &MarkMap) -> BundleSet {
         if self.is_whole {

@@ -13,6 +13,7 @@ use rebundle_model::{
 use super::Imports;
 use super::beside::{self, Company};
 use super::graph::{Graph, Node};
+use super::stranded::{Stranded, Unwritable};
 use crate::lineage::applied::{self, Applied};
 use crate::lineage::arms::Shortening;
 use crate::lineage::ends::{Source, Target, Union, pruned};
@@ -60,6 +61,9 @@ pub(super) struct Assessment {
     pub clock: Option<UnixMillis>,
     /// For each recipe, its arms and their spans.
     pub ends: BTreeMap<Vec<RunSeq>, Ends>,
+    /// The bundles that it lacks rows of, where a source has been pruned.
+    unmade: BundleSet,
+    pub stranded: Option<Stranded>,
 }
 
 impl<'a> Assessor<'a> {
@@ -182,6 +186,10 @@ impl<'a> Assessor<'a> {
             found.note("its function is unknown", &bundles.intersection(&found.blocks.bundles()));
         }
         stale::excuse(&mut found.causes, &kept);
+        found.stranded = self.stranded(records, (node, applied), [&kept, &found.unmade])?;
+        if let Some(it) = found.stranded.clone() {
+            found.note(it.cause(), &it.bundles);
+        }
         found.note("no run that stands claims it", &unclaimed);
         found.blocks = found.blocks.difference(&(&unclaimed).into());
         found.surplus = has.bundles().difference(&found.blocks.bundles());
@@ -216,7 +224,7 @@ impl<'a> Assessor<'a> {
                     let version =
                         self.imports.get(&source.id).map_or(source.version, |it| it.version);
                     if !is_whole && bundled.iter().all(|it| it.pin.0 != source.id) {
-                        bundled.push(Source { pin: (source.id, version), blocks: blocks.clone() });
+                        bundled.push(Source::new(records, (source.id, version), blocks)?);
                     }
                     if !is_whole && step.asked.as_ref().is_some_and(|it| it.skip_gaps) {
                         skipping.push(source.id);
@@ -255,6 +263,11 @@ impl<'a> Assessor<'a> {
             ends.kept_until = kept_until;
             gone
         };
+        let runs = recipe.iter().filter_map(|it| node.history.recipe(*it).pruned_until);
+        let (blocks, asked_from) =
+            (ends.pruned().intersection(&bundles.into()), runs.max().unwrap_or(0));
+        let unwritable = Unwritable { blocks, asked_from, sources: &bundled };
+        found.unmade = found.unmade.union(&unwritable.unmade(records, node)?);
         let (reach, mut skipped) = (reach(&ends), BlockSet::default());
         let Growth { sound, gaps, mut later } = Growth::of(&reach, &bundles.into());
         for (Source { pin: (id, _), blocks }, own) in bundled.iter().zip(&reach) {
@@ -316,14 +329,14 @@ impl Node {
 }
 
 /// How far a recipe's bundled inputs reach into the blocks that it claims.
-struct Growth {
-    sound: BlockSet,
+pub(super) struct Growth {
+    pub sound: BlockSet,
     gaps: BlockSet,
     later: BlockSet,
 }
 
 impl Growth {
-    fn of(inputs: &[BlockSet], claimed: &BlockSet) -> Self {
+    pub fn of(inputs: &[BlockSet], claimed: &BlockSet) -> Self {
         let none = BlockRange { start: 0, end: 0 };
         let hulls = inputs.iter().map(|it| it.hull().unwrap_or(none)).collect_vec();
         let both = |a: BlockRange, b: &BlockRange| BlockRange {

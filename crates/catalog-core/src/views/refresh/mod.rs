@@ -4,6 +4,7 @@
 //! - `assess`: the stale bundles of each, inputs first.
 //! - `beside`: which of those wait for other runs.
 //! - `passes`: the runs that would make them.
+//! - `stranded`: those that none can make, since a source has been pruned.
 //! - `standing`: the recipes that an apply compares its models with.
 
 mod assess;
@@ -11,6 +12,7 @@ mod beside;
 mod graph;
 mod passes;
 mod standing;
+mod stranded;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +30,7 @@ use self::beside::Company;
 pub(crate) use self::beside::made_beside;
 use self::graph::Graph;
 pub use self::standing::standings;
+use self::stranded::Stranded;
 use crate::commands::reservations;
 use crate::lineage::rows::Rows;
 use crate::lineage::{half_rewritten, stale};
@@ -60,12 +63,10 @@ fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Re
             later: found.later.clone(),
             beside: found.company.runs.keys().cloned().collect(),
             deferral: found.company.deferral.clone(),
-            work: crate::unless_unreadable(passes::of(
-                records,
-                (question, after),
-                &assessor,
-                node,
-            ))?,
+            work: crate::unless_unreadable(match &found.stranded {
+                Some(stranded) => Err(stranded.refusal()),
+                None => passes::of(records, (question, after), &assessor, node),
+            })?,
         })
     })?;
     let is_behind = graph
@@ -110,6 +111,17 @@ pub fn stale_beside(
 pub fn stale_bundles(records: &dyn Records, name: &TableName) -> Result<BundleSet> {
     let ranges = stale(records, name, UnixMillis::default())?.into_iter();
     Ok(BundleSet::covering(ranges.map(|it| BlockRange { start: it.start, end: it.end })))
+}
+
+/// Of the first of these `tables` that has any.
+pub(crate) fn stranded(records: &dyn Records, tables: Vec<TableName>) -> Result<Option<Stranded>> {
+    let request = RefreshRequest { tables, ..RefreshRequest::default() };
+    let question = PlanQuestion { request, ..PlanQuestion::default() };
+    let assessor = Assessor::new(records, &Graph::load(records, &question)?, &question)?;
+    let all = assessor.assessed.into_values().filter_map(|it| it.stranded);
+    Ok(all
+        .filter(|it| question.request.tables.contains(&it.table))
+        .min_by_key(|it| it.table.clone()))
 }
 
 /// Of every table that runs have written.

@@ -9,7 +9,8 @@ use rebundle_model::{RunId, TableName};
 use super::graph::{Graph, Node};
 use crate::commands::{applies, tables};
 use crate::guards::checks;
-use crate::lineage::coverage;
+use crate::lineage::ends::pruned::{self, Frozen};
+use crate::lineage::{applied, coverage};
 use crate::state::load;
 use crate::state::records::Table;
 use crate::{Records, Result};
@@ -54,8 +55,19 @@ fn making(records: &dyn Records, node: &Node) -> Result<Making> {
         )?,
         claims: claims.collect(),
         inputs: node.inputs().chain(node.imports()).map(|it| it.name.clone()).unique().collect(),
+        pruned: pruned(records, node)?,
         checks: checks::kept(records, &node.table)?,
     })
+}
+
+fn pruned(records: &dyn Records, node: &Node) -> Result<Vec<(TableName, u64)>> {
+    let each = node.imports().map(|it| pruned::kept_from(records, it.id));
+    if each.process_results(|mut all| all.all(|it| it == 0))? {
+        return Ok(Vec::new());
+    }
+    let applied = applied::of(records, &node.history, &node.bases)?;
+    let frozen = Frozen::of(records, node.table.id, &applied)?;
+    Ok(frozen.into_iter().map(|it| (it.import.name, it.keep_from)).collect())
 }
 
 fn plain_runs(node: &Node) -> Option<Vec<RunId>> {

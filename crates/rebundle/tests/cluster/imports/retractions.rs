@@ -8,6 +8,7 @@ mod losses;
 mod older_tables;
 mod overlaps;
 mod races;
+mod seams;
 mod twins;
 mod undeclared;
 mod unions;

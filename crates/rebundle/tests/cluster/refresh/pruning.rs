@@ -1,5 +1,8 @@
 //! `declare --keep-from`: an import loses its earlier blocks, and tables keep theirs.
 
+mod frozen;
+mod readers;
+
 use std::ops::Range;
 
 use rebundle_model::api::tables::TableDetail;
@@ -11,12 +14,17 @@ use super::{computed, stale};
 const PLUS: i64 = 1_000_000;
 /// Where [`export`] puts them.
 const FOLDER: &str = "1000000-0";
+const COPY: &str = "select block_number, n from logs";
 
 fn logs(options: &str, files: &[Range<i64>]) -> Cluster {
     let cluster = Cluster::start(options);
     files.iter().for_each(|it| drop(export(&cluster, it.clone(), PLUS, Shown::Id)));
     cluster.ok(&format!("import logs {FOLDER}"));
     cluster
+}
+
+fn grow(cluster: &Cluster, name: &str, blocks: Range<i64>, plus: i64) {
+    cluster.ok(&format!("import {name} {} --append", export(cluster, blocks, plus, Shown::Id)));
 }
 
 fn rows_of(cluster: &Cluster, table: &str) -> u64 {

@@ -98,6 +98,7 @@ impl Submitter {
         {
             return Ok((change, Future::of(production)));
         }
+        production.map_or(Ok(()), |it| refuse_if_frozen(draft, it))?;
         let read = draft.inputs.iter().zip(inputs).map(|(input, it)| match it.place {
             Place::Production => Some(input.clone()),
             Place::Kept => name.table(input).ok(),
@@ -119,6 +120,20 @@ impl Submitter {
         let rows = production.map_or(future.rows, |it| it.rows);
         Ok((change, Future { place: Place::Built, rows, ..future }))
     }
+}
+
+/// A staged table is built anew, and so could never take the place of one that has rows from pruned blocks.
+fn refuse_if_frozen(draft: &Draft, production: &Standing) -> Result<(), Problem> {
+    let mut pruned = production.making.iter().flat_map(|it| &it.pruned);
+    let Some((import, from)) = pruned.find(|it| draft.inputs.contains(&it.0)) else {
+        return Ok(());
+    };
+    Err(Problem::conflict(format!(
+        "it cannot be staged: `{}` has rows from the blocks of `{import}` before {from}, which have \
+         been pruned, and a new build would lack them",
+        draft.run.into
+    ))
+    .hint("apply it without `--stage`, which changes the later blocks and keeps those"))
 }
 
 impl Staging<'_> {

@@ -26,6 +26,21 @@ fn a_shared_column_tells_two_reorgs_of_the_same_blocks_apart() {
     }
 }
 
+#[test]
+fn two_imports_at_once_are_compared_as_if_one_came_first() {
+    for _ in 0..3 {
+        let cluster = with_a_join();
+        export(&cluster, "next", (1990, 1), 2);
+        let imports = ["logs fork", "txs next"]
+            .map(|it| cluster.spawn(&format!("import {it} --from-block 1990")));
+        for import in imports {
+            import.finish().exits(0);
+        }
+        cluster.run("refresh t").exits(1).says("a column that both have differs");
+        assert!(cluster.numbers("t") == rows(0..2000, 1, 0));
+    }
+}
+
 /// The code of a join's refresh, once `logs` has taken the first fork and `txs` this one. A log has one of the
 /// 200 values that `txs` has for its block in that `column`.
 fn refresh_with_transactions_of(fork: i64, column: &str) -> i32 {
@@ -82,4 +97,60 @@ fn a_shared_column_may_have_its_first_exception_in_a_reorg_if_the_user_says_so()
     load(&cluster, "logs", (1990, 2000), 1990, "--append --blocks 1990:2000");
     cluster.ok("refresh t");
     assert!(cluster.numbers("t") == [rows(0..1990, 1, 0), rows(1991..2000, 1, 1)].concat());
+}
+
+/// Writes a row for each block that is `kept`, whose hash is made from this `value`. Gives the folder.
+fn write_hashes(
+    cluster: &Cluster,
+    name: &str,
+    (start, end): (i64, i64),
+    [kept, value]: [&str; 2],
+) -> String {
+    let query = format!(
+        "select b as block_number, {value} as n, sha256(({value})::text) as transaction_hash \
+         from range({start}, {end}) r(b) where {kept}"
+    );
+    let folder = format!("{name}{start}");
+    write_query(cluster, &format!("{folder}/x__{start}_to_{}", end - 1), &query);
+    folder
+}
+
+fn with_appends(days: &[[[&str; 2]; 2]]) -> Cluster {
+    let cluster = Cluster::start("");
+    for (start, day) in std::iter::zip((0..).step_by(1000), days) {
+        for (name, rows) in std::iter::zip(["logs", "txs"], day) {
+            let folder = write_hashes(&cluster, name, (start, start + 1000), *rows);
+            cluster.ok(&format!("import {name} {folder} --append"));
+        }
+        if start == 0 {
+            runs(&cluster, &super::join("txs"), "t");
+        }
+    }
+    cluster
+}
+
+const ALL: [&str; 2] = ["true", "b * 10"];
+
+#[test]
+fn appends_whose_last_transactions_differ_block_their_join_until_both_have_one_fork() {
+    let forked = ["true", "b * 10 + (b >= 1990)::int"];
+    let cluster = with_appends(&[[ALL, ALL], [ALL, forked]]);
+    waits_for(&cluster, "logs", 1990);
+    let folder = write_hashes(&cluster, "logs", (1990, 2000), forked);
+    cluster.ok(&format!("import logs {folder} --from-block 1990"));
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == reorged());
+}
+
+#[test]
+fn appends_of_filtered_exports_that_stop_matching_block_no_join() {
+    let sparse = |value| ["b % 10 = 9", value];
+    for days in [
+        [[ALL, ALL], [ALL, ["true", "b * 10 + (b = 1999)::int"]]],
+        [[ALL, ALL], [ALL, ["true", "b * 10 + (b between 1900 and 1950)::int"]]],
+        [[ALL, ALL], [ALL, sparse("b * 10 + 1")]],
+        [[sparse("b * 10"); 2], [sparse("b * 10"), sparse("b * 10 + (b >= 1900)::int")]],
+    ] {
+        with_appends(&days).ok("refresh t");
+    }
 }

@@ -1,0 +1,37 @@
+# Frozen bundles: record what was pruned, on the import
+
+## The problem
+
+After `declare --keep-from`, only the import knew that it was pruned. A refresh excused every bundle before the block, whatever was wrong with it, and undos and
+publishes counted on a refresh that could no longer come. Eight scripts lost or doubled rows that way, or were refused sound work.
+
+## The rule
+
+A bundle is *frozen* if it was made from blocks that have since been pruned from an import which it read directly. Two checks follow from that.
+
+- `guards/frozen.rs` compares the frozen rows with those that an undo, a publish or its restore would put in their place. It refuses absence and earlier input.
+- `views/refresh/stranded.rs` finds the bundles that a refresh ought to make and cannot. They block their table. A pruning is tried on a snapshot, and refused if the same
+  check finds any in a table of production. So the two cannot disagree.
+
+## Options
+
+| Question | Option | Finding |
+|---|---|---|
+| Where is the fact stored? | A block on each reader, in the pruning's transaction | A rerun from another import lifts the freeze bundle by bundle, so each bundle's lineage must be asked anyway. A restore must clear each reader, and an upgrade must find them. It does not say which rows were the last |
+| | **The import's last marks and blocks** | Chosen. Any rows can be judged against them: a stage's, a restored table's, or those of a run that spans the pruning. An import that 0.8.0 pruned has no record, so its readers are frozen as they are, with no migration |
+| Which staleness stops a pruning? | Any | A lookup of daily prices would stop the daily job |
+| | **What would block the table afterwards** | Chosen |
+| A joined source ends before the block | Refuse | It may have ended for good, and the import could then never be pruned |
+| | **Accept, and block the table if that source goes on** | Chosen. A rerun after the pruning asks only for the later blocks, and so is the user's word to go on |
+| The file that reaches across the block | Cut it | That needs a worker, and a new version of the file |
+| | **Leave its earlier bundles unread** | Chosen, in a union's arm, in its repair and in the comparison of a reorg |
+| A stage over a frozen table | Give it production's frozen bundles | Two tables would share files, which collection does not allow for |
+| | **Refuse at once** | Chosen. A plain `apply` keeps them |
+
+These were reasoned, and the chosen ones tested in `cluster/refresh/pruning/`.
+
+## What is still not seen
+
+- A table that 0.8.0 left behind or with a hole before the block looks fresh, since the import's marks there are gone.
+- A reorg behind a table between counts only if its import had reached the pruned block. An older one may have left that table's rows as they were.
+- A chain that only a column names, and that first appears in files wholly before the block, is passed over with the pruned files beside it.
