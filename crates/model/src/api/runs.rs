@@ -347,7 +347,7 @@ pub struct RunStatus {
     /// Why some bundles must keep every row that they have. Nothing is committed until workers have found that they do.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unproven: Option<Box<Unproven>>,
-    /// How a Python file could run faster. Only the answer to its submit has it.
+    /// Which pruned blocks it leaves as they are, or how a Python file could run faster. Only the answer to its submit has it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub advice: Option<String>,
     /// Rows in committed bundles.

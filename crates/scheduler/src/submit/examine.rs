@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use rebundle_catalog_core::columns;
-use rebundle_model::api::runs::FunctionRun;
+use rebundle_model::api::runs::{BlockBounds, FunctionRun};
 use rebundle_model::census::{Forecast, ForecastQuestion, Functions, Reads};
 use rebundle_model::chains::Clearance;
 use rebundle_model::ends::{Ends, EndsAnswer};
@@ -49,6 +49,18 @@ pub(super) struct Examined {
 }
 
 impl Examined {
+    /// Unless its `--blocks` begin after them, a user expects a fix to reach all blocks.
+    pub fn pruned_note(&self, request: &FunctionRun) -> Option<String> {
+        let from = self.ends.pruned_until.filter(|_| self.described.target.is_some())?;
+        let is_asked = |it: &BlockBounds| it.widest().start < from;
+        (request.blocks.is_empty() || request.blocks.iter().any(is_asked)).then(|| {
+            format!(
+                "Blocks before {from} of `{}` stay as they are, since a source has been pruned there",
+                request.into
+            )
+        })
+    }
+
     pub fn into_run(self, request: FunctionRun) -> Box<CheckedRun> {
         let Examined {
             described,

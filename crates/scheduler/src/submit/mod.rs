@@ -240,7 +240,9 @@ impl Submitter {
             Submit::Function(request) => {
                 let mut examined = self.examine(user, &request, None, submitted_at, 0).await?;
                 _turn = self.keep_run_unique(user, &request, None, &mut examined).await?;
-                advice = examined.checked.python.advice.take();
+                let notes = examined.pruned_note(&request).into_iter();
+                advice =
+                    notes.chain(examined.checked.python.advice.take()).reduce(|a, b| a + "\n" + &b);
                 Submitted::Function(examined.into_run(request))
             }
         };

@@ -57,7 +57,7 @@ fn an_undo_that_would_remove_frozen_bundles_is_refused_until_the_pruning_is_undo
 fn the_hint_of_a_refused_undo_fixes_all_rows_in_place_and_that_can_be_undone() {
     let cluster = pruned();
     cluster.run("rollback fix").exits(2).says("`--blocks :2000`");
-    run(&cluster, "t", COPY, "").exits(0);
+    run(&cluster, "t", COPY, "").exits(0).says("Blocks before 2000 of `t` stay as they are");
     let update = "select block_number, n - 1 as n from t";
     run(&cluster, "t", update, "--blocks :2000 --id update").exits(0);
     grow(&cluster, "logs", 3000..4000, PLUS);
