@@ -9,6 +9,7 @@ pub mod ledger;
 mod other_chains;
 pub mod pages;
 mod recall;
+pub mod reorgs;
 mod retraction;
 pub mod tip;
 

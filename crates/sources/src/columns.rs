@@ -35,6 +35,8 @@ fn plain_chars(name: &str) -> impl Iterator<Item = char> {
 pub(crate) const LOG_INDEX: [&str; 4] = ["logindex", "logidx", "evtindex", "eventindex"];
 pub(crate) const CHAIN: [&str; 5] =
     ["chainid", "chain", "blockchain", "network", "metanetworkname"];
+const BLOCK_HASH: [&str; 2] = ["blockhash", "evtblockhash"];
+const PARENT_HASH: [&str; 3] = ["parenthash", "blockparenthash", "parentblockhash"];
 /// A call's place in its transaction.
 pub(crate) const TRACE: [&str; 2] = ["traceaddress", "calltraceaddress"];
 
@@ -58,13 +60,19 @@ pub(crate) fn are_blocks(columns: &[SourceColumn]) -> bool {
 }
 
 pub(crate) fn parent_hash(columns: &[SourceColumn]) -> Option<SourceColumn> {
-    first_of(columns, &["parenthash", "blockparenthash", "parentblockhash"])
+    first_of(columns, &PARENT_HASH)
 }
 
 /// The column with the hash of each row's block.
 pub(crate) fn block_hash(columns: &[SourceColumn]) -> Option<SourceColumn> {
     let own = || first_of(columns, &["hash"]).filter(|_| are_blocks(columns));
-    first_of(columns, &["blockhash", "evtblockhash"]).or_else(own)
+    first_of(columns, &BLOCK_HASH).or_else(own)
+}
+
+/// Whether a column has a block's hash or its parent's, which describes no extraction, whatever is declared.
+pub fn names_a_fork(name: &str) -> bool {
+    let name = plain(name);
+    name == "hash" || BLOCK_HASH.contains(&&*name) || PARENT_HASH.contains(&&*name)
 }
 
 /// The chain of a file that has it in a folder's name, as in `chain=base/`.

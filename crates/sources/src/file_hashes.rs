@@ -2,63 +2,96 @@
 
 use std::collections::BTreeMap;
 use std::iter::zip;
+use std::slice::from_ref;
 
+use arrow::array::RecordBatch;
 use itertools::Itertools;
-use rebundle_columnar::{Footer, Input};
+use rebundle_columnar::Input;
 use rebundle_model::chains::Fingerprint;
-use rebundle_model::table::SourceFile;
-use rebundle_model::{BlockRange, Problem, ProblemKind};
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::{Problem, ProblemKind};
 
 use crate::block_hashes::fingerprints;
-use crate::blocks;
-use crate::columns::block_hash;
-use crate::draft::Found;
-use crate::stores::read_problem;
+use crate::columns::{block_hash, find, merge, parent_hash, reads_as};
+use crate::stores::footer;
+use crate::{blocks, columns};
 
-/// None if it has no footer, as while it is being written.
+#[derive(Clone, Debug, Default)]
+pub struct FileHashes {
+    pub blocks: BTreeMap<u64, Fingerprint>,
+    /// The hash that its first block names as its parent's.
+    pub parent: Option<Fingerprint>,
+}
+
+/// Those of a source's `columns` that say how [`read`] reads a file.
+pub fn telling(columns: &[SourceColumn]) -> Vec<SourceColumn> {
+    block_hash(columns).into_iter().chain(parent_hash(columns)).collect()
+}
+
+/// As a source with these `known` columns would record them. None if the file has no footer, as while it is
+/// being written.
 pub async fn read(
-    found: &Found,
+    (name, mut input): (&str, Input),
     block_column: &str,
-) -> Result<Option<BTreeMap<u64, Fingerprint>>, Problem> {
-    let Found { name, store, meta, .. } = found;
-    let (key, etag) = (meta.location.to_string(), meta.e_tag.clone().unwrap_or_default());
-    let footer = match Footer::read(store, &key, meta.size, &etag).await.map_err(read_problem) {
+    known: &[SourceColumn],
+) -> Result<Option<FileHashes>, Problem> {
+    let footer = match footer(&input).await {
         Err(problem) if problem.kind == ProblemKind::Unavailable => return Err(problem),
         Err(_) => return Ok(None),
         Ok(footer) => footer,
     };
+    let mut all = FileHashes::default();
+    // Its columns may have no types, or be none at all.
+    if footer.rows() == 0 {
+        return Ok(Some(all));
+    }
+    (input.file.rows, input.file.footer_crc) = (footer.rows(), Some(footer.crc()));
     let naming =
         |problem: Problem| Problem { message: format!("{name}: {}", problem.message), ..problem };
     let schema = blocks::check_column(footer.schema(), block_column).map_err(naming)?;
-    let columns = rebundle_columnar::unify([(&*key, &*schema)]).map_err(naming)?;
+    let columns = rebundle_columnar::unify([(name, &*schema)]).map_err(naming)?;
     let hash = block_hash(&columns).ok_or_else(|| {
         Problem::invalid(format!("{name} has no block hashes, without which no reorg can be seen"))
             .hint("export `block_hash` too, or import with `--append` in a job of your own")
     })?;
-    let (rows, footer_crc, blocks) =
-        (footer.rows(), Some(footer.crc()), BlockRange { start: 0, end: 0 });
-    let (bucket, origin) = Default::default();
-    let file = SourceFile { bucket, key, bytes: meta.size, rows, footer_crc, etag, blocks, origin };
-    let (mut wanted, mut all) = (blocks::column(&columns, block_column), BTreeMap::new());
-    wanted.push(hash.clone());
-    let add = |batch: &arrow::array::RecordBatch, blocks: &[i64]| {
-        let hashes =
-            fingerprints(&batch[&hash.name]).map_err(|it| Problem::invalid(it.to_string()))?;
+    let hash = as_known(hash, known);
+    let parent = parent_hash(&columns).map(|it| as_known(it, known));
+    let mut wanted = blocks::column(&columns, block_column);
+    wanted.extend(parent.iter().chain([&hash]).cloned());
+    let mut first = None;
+    let add = |batch: &RecordBatch, blocks: &[i64]| {
+        let of = |column: &SourceColumn| {
+            let found = fingerprints(&batch[&column.name]);
+            let short = |it: Option<u64>| it.map(|it| (it as Fingerprint).max(1));
+            found.map(|it| it.into_iter().map(short))
+        };
+        let hashes = of(&hash).map_err(|it| Problem::invalid(it.to_string()))?;
         for (block, hash) in zip(blocks, hashes).dedup() {
-            let Some(hash) = hash.map(|it| (it as Fingerprint).max(1)) else { continue };
-            if *all.entry(*block as u64).or_insert(hash) != hash {
+            let Some(hash) = hash else { continue };
+            if *all.blocks.entry(*block as u64).or_insert(hash) != hash {
                 return Err(Problem::invalid(format!("it gives block {block} two hashes"))
                     .hint("a followed file has one fork of one chain; move it away"));
             }
         }
+        // A column of that name may be anything, and then matches no block's hash.
+        let parents = parent.iter().filter_map(|it| of(it).ok()).flatten();
+        first = zip(blocks.iter().copied(), parents).chain(first).min();
         Ok(())
     };
-    blocks::scan(Input { store: store.clone(), file }, wanted, block_column, None, add)
-        .await
-        .map_err(naming)?;
-    if rows > 0 && all.is_empty() {
+    blocks::scan(input, wanted, block_column, None, add).await.map_err(naming)?;
+    if all.blocks.is_empty() {
         return Err(Problem::invalid(format!("{name} has only empty block hashes"))
             .hint("extract it again"));
     }
-    Ok(Some(all))
+    Ok(Some(FileHashes { parent: first.and_then(|it| it.1), ..all }))
+}
+
+/// A source may read bytes as hex text, or backwards.
+fn as_known(own: SourceColumn, known: &[SourceColumn]) -> SourceColumn {
+    let Some(known) = find(known, &own.name) else { return own };
+    let [stored, declared] = [&own, known]
+        .map(|it| columns::schema(from_ref(it)).ok().map(|it| it.field(0).data_type().clone()));
+    let is_text =
+        stored.zip(declared).is_some_and(|(stored, declared)| reads_as(&stored, &declared));
+    if is_text || merge(from_ref(known), from_ref(&own)).is_err() { known.clone() } else { own }
 }

@@ -23,6 +23,7 @@ pub mod lookups;
 mod meanings;
 pub mod names;
 mod passes;
+pub mod series;
 mod shards;
 pub mod shared_values;
 pub mod steps;

@@ -18,6 +18,9 @@ pub const MAX_BLOCKS: u64 = 100_000_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Named<'a> {
     pub blocks: BlockRange,
+    /// Its last number is a multiple of 1,000, and was taken as exclusive. It is inclusive after all if the next
+    /// name begins one block later.
+    pub has_round_end: bool,
     /// It names a part or a partition too, so other files may hold rows of the same blocks.
     pub is_part: bool,
     /// That number, if it is as bare as in `_2`. Copies are named so too, but none is `_0`.
@@ -32,11 +35,13 @@ impl Named<'_> {
     /// A name beside its own `path` for a file that has only its rows of these blocks.
     pub fn within(&self, blocks: BlockRange, path: &str) -> String {
         let (start, end) = (self.blocks.start.max(blocks.start), self.blocks.end.min(blocks.end));
+        let last = if self.has_round_end && end == self.blocks.end { end } else { end - 1 };
         let (folder, range) =
-            (path.rsplit_once('/').map_or(".", |it| it.0), format!("{start}_to_{}", end - 1));
+            (path.rsplit_once('/').map_or(".", |it| it.0), format!("{start}_to_{last}"));
         match split_at_to(path).is_some() {
             true => format!("{folder}/{}{range}{}", self.dataset, self.rest),
-            false => format!("{folder}/{range}.parquet"),
+            false if self.rest.is_empty() => format!("{folder}/{range}.parquet"),
+            false => format!("{folder}/{range}{}", self.rest),
         }
     }
 }
@@ -133,33 +138,34 @@ static AFTER_NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern(r"(^|[^[:alnum:]
 static BEFORE_NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern(r"^[-_.:][0-9]"));
 
 pub fn parse(path: &str) -> Option<Named<'_>> {
-    let (blocks, dataset, rest) = if let Some([dataset, first, last, rest]) = split_at_to(path) {
-        // As in `2024-01-01_to_2024-01-31` and `2024-01-01_to_31`.
-        if AFTER_NUMBER.is_match(dataset) && (BEFORE_NUMBER.is_match(rest) || last.len() <= 2) {
-            return None;
-        }
-        (between(first, last)?, dataset, rest)
-    } else if let Some(found) = FOLDER.captures(path) {
-        let (_, [first, last, hash, dataset]) = found.extract();
-        let blocks = between(first, last)?;
-        let end = if hash.is_empty() { blocks.end } else { last.parse::<u64>().ok()? + 1 };
-        (BlockRange { end, ..blocks }, dataset, "")
-    } else if let Some(found) = PAIR.captures(path) {
-        let (_, [first, last, rest]) = found.extract();
-        (between(first, last)?, "", rest)
-    } else {
-        let (_, [size, start]) = SIZED.captures(path)?.extract();
-        let (size, start): (u64, u64) = (size.parse().ok()?, start.parse().ok()?);
-        let blocks = BlockRange { start, end: start.checked_add(size)? };
-        (start.is_multiple_of(size).then_some(blocks)?, "", "")
-    };
+    let ((blocks, has_round_end), dataset, rest) =
+        if let Some([dataset, first, last, rest]) = split_at_to(path) {
+            // As in `2024-01-01_to_2024-01-31` and `2024-01-01_to_31`.
+            if AFTER_NUMBER.is_match(dataset) && (BEFORE_NUMBER.is_match(rest) || last.len() <= 2) {
+                return None;
+            }
+            (between(first, last)?, dataset, rest)
+        } else if let Some(found) = FOLDER.captures(path) {
+            let (_, [first, last, hash, dataset]) = found.extract();
+            let (blocks, is_round) = between(first, last)?;
+            let end = if hash.is_empty() { blocks.end } else { last.parse::<u64>().ok()? + 1 };
+            ((BlockRange { end, ..blocks }, is_round && hash.is_empty()), dataset, "")
+        } else if let Some(found) = PAIR.captures(path) {
+            let (_, [first, last, rest]) = found.extract();
+            (between(first, last)?, "", rest)
+        } else {
+            let (_, [size, start]) = SIZED.captures(path)?.extract();
+            let (size, start): (u64, u64) = (size.parse().ok()?, start.parse().ok()?);
+            let blocks = BlockRange { start, end: start.checked_add(size)? };
+            (start.is_multiple_of(size).then_some((blocks, false))?, "", "")
+        };
     let is_marked = PART.is_match(rest);
     let bare_number = BARE_PART.find(rest).filter(|_| !is_marked);
     let bare_number =
         bare_number.and_then(|it| it.as_str().trim_matches(['-', '_', '.']).parse().ok());
     let is_partition = [dataset, rest].iter().any(|it| PARTITION.is_match(it));
     let is_part = is_marked || is_partition || bare_number.is_some();
-    Some(Named { blocks, is_part, bare_number, dataset, rest })
+    Some(Named { blocks, has_round_end, is_part, bare_number, dataset, rest })
 }
 
 /// Writers keep unfinished work, reports and checksums under these names.
@@ -167,14 +173,15 @@ pub fn is_hidden(name: &str) -> bool {
     name.starts_with(['.', '_']) && !name.contains('=')
 }
 
-fn between(first: &str, last: &str) -> Option<BlockRange> {
+/// Also whether the last was taken as exclusive.
+fn between(first: &str, last: &str) -> Option<(BlockRange, bool)> {
     if DATE.is_match(last) && (DATE.is_match(first) || first.len() != last.len()) {
         return None;
     }
     let (start, last): (u64, u64) = (first.parse().ok()?, last.parse().ok()?);
     let exclusive = last.is_multiple_of(BUNDLE_BLOCKS) && last > start;
     let end = if exclusive { last } else { last.checked_add(1)? };
-    (start < end && end - start <= MAX_BLOCKS).then_some(BlockRange { start, end })
+    (start < end && end - start <= MAX_BLOCKS).then_some((BlockRange { start, end }, exclusive))
 }
 
 #[cfg(test)]

@@ -50,7 +50,7 @@ const MAX_PROJECTION_BYTES: usize = 16 << 20;
 const MAX_FILES_AT_TIP: usize = 1000;
 
 /// Where the files are, and the [`DraftOptions`].
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct ImportOptions {
     /// A file, a folder, or `s3://bucket/prefix` on the cluster's store.
     pub location: String,
@@ -65,9 +65,10 @@ pub struct ImportOptions {
 }
 
 /// The files that a follower has chosen among those that are there.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Choice {
-    names: BTreeSet<String>,
+    /// As they were when it read them. The import fails if one has changed since.
+    files: Vec<Found>,
     /// The tables' revision, from before it looked at the source.
     revision: u64,
 }
@@ -277,7 +278,9 @@ async fn attempt(
             version: previous,
             stamps: &cluster.stamps(table).await?,
         };
-        let cut = cut.insert(Cut::at(from, source, found).await?);
+        let is_unverified = previous.listing.files.iter().any(|it| it.origin.is_unverified);
+        let needs_proof = is_unverified && !cluster.is_intact(table).await?;
+        let cut = cut.insert(Cut::at(from, source, found, needs_proof).await?);
         (found, passed_over) = (take(&mut cut.found), take(&mut cut.passed_over));
         copies = cluster.place(place, take(&mut cut.copies), progress).await?;
         let later = BlockRange { start: from, end: u64::MAX };

@@ -1,6 +1,7 @@
 //! The hashes that an import has for its blocks, and those that reorgs have taken from it.
 
 use itertools::Itertools;
+use rebundle_model::api::reorgs::TakenReorg;
 use rebundle_model::chains::{Fingerprint, ImportHashes};
 use rebundle_model::{BundleSet, TableId, TableName};
 
@@ -22,16 +23,29 @@ pub fn of_import(
         table.id,
         &Stamps::load(records, table.id, table.version)?.within(bundles),
     )?;
-    let mut retracted = Vec::new();
-    for retraction in Retractions::load(records, table.id)?.standing() {
-        let taken = retraction.taken();
-        let former = retraction.former.within(&bundles.intersection(&taken.bundles()));
-        retracted.extend(
-            stamped(records, table.id, &former)?.into_iter().filter(|it| taken.contains(it.0)),
-        );
-    }
+    let reorgs = reorgs(records, name, bundles)?;
+    let mut retracted = reorgs.into_iter().flat_map(|it| it.hashes).collect_vec();
     retracted.retain(|it| present.binary_search(it).is_err());
     Ok(ImportHashes { version: table.version, present, retracted })
+}
+
+/// Those that took any of these `bundles`' blocks, oldest first.
+pub fn reorgs(
+    records: &dyn Records,
+    name: &TableName,
+    bundles: &BundleSet,
+) -> Result<Vec<TakenReorg>> {
+    let (import, mut found) = (load::table(records, name)?.id, Vec::new());
+    for retraction in Retractions::load(records, import)?.standing() {
+        let taken = retraction.taken();
+        let within = bundles.intersection(&taken.bundles());
+        if !within.is_empty() {
+            let mut hashes = stamped(records, import, &retraction.former.within(&within))?;
+            hashes.retain(|it| taken.contains(it.0));
+            found.push(TakenReorg { from: retraction.blocks.start, hashes });
+        }
+    }
+    Ok(found)
 }
 
 /// In order.

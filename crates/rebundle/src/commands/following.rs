@@ -52,9 +52,10 @@ pub async fn follow(
             let mut look = follower.look(&client, &Bar::new()).await?;
             if let Some(imported) = &look.imported {
                 global.show(imported, |it| describe(&table, it))?;
-            } else if let Some(version) =
-                follower.version().filter(|_| args.refresh && !look.has_more)
-            {
+            }
+            let version =
+                look.imported.as_ref().map(|it| it.table.pin.version).or(follower.version());
+            if let Some(version) = version.filter(|_| args.refresh) {
                 below.keep_fresh(&client, (&table, version)).await?;
                 look.remarks.extend(below.blocked.clone());
             }

@@ -46,7 +46,9 @@ pub async fn refuse(Version { files, columns, .. }: &Version<'_>) -> anyhow::Res
             let (theirs, ours) = (schema_of(other.clone()).await?, schema_of(file.clone()).await?);
             let files = [(&*other.name, &theirs), (&*file.name, &ours)];
             let [a, b] = [&theirs, &ours].map(|it| it.fields().iter().map(|it| it.name()).sorted());
-            if first != blocks || !are_partitions(other, file) || a.ne(b) {
+            // Each partition's exporter may cut its files where it likes, and a reorg cuts them again.
+            let are_apart = has_key && exports::are_in_other_partitions([other, file]);
+            if !(are_apart || first == blocks && are_partitions(other, file)) || a.ne(b) {
                 return Err(refusal(files, &format!("blocks {both}")).into());
             }
         }

@@ -42,6 +42,8 @@ pub struct Survey(Arc<Mutex<Findings>>);
 struct Findings {
     /// The ranges of names, and strays, which stand for their own blocks alone.
     exact: Vec<BlockRange>,
+    /// The blocks that names such as `1_to_1000` [may include](Named::has_round_end).
+    round_ends: Vec<u64>,
     /// The ranges of names that several parts share.
     shared: Vec<BlockRange>,
     /// Of all other files together, since a shard alone seems sparse.
@@ -113,6 +115,9 @@ impl Survey {
         columns: &[SourceColumn],
         block_column: &str,
     ) -> anyhow::Result<Coverage> {
+        let named = kept.iter().filter_map(|it| names::parse(&it.name));
+        let round_ends = named.filter(|it| it.has_round_end).map(|it| it.blocks.end);
+        self.findings().round_ends.extend(round_ends);
         let (most, distance) = NEIGHBOURS;
         let hull = BlockSet::from(self.findings().spans.clone()).hull();
         if let Some(BlockRange { start, end }) = hull
@@ -156,7 +161,9 @@ async fn presence(
 
 impl Findings {
     /// One part cannot vouch for bundles beyond the blocks that it has `held`: another may be missing.
-    fn claim(&mut self, Named { blocks, is_part, .. }: Named, held: Option<BlockRange>) {
+    fn claim(&mut self, named: Named, held: Option<BlockRange>) {
+        let Named { blocks, has_round_end, is_part, .. } = named;
+        self.round_ends.extend(has_round_end.then_some(blocks.end));
         if is_part && length(blocks) > BUNDLE_BLOCKS {
             self.shared.push(blocks);
             let within = BlockSet::from_iter(held).intersection(&BlockSet::from_iter([blocks]));
@@ -200,10 +207,8 @@ impl Findings {
     /// Names, and the block that one such as `1_to_1000` leaves out before the next begins.
     fn exact(&self, others: &BlockSet) -> BlockSet {
         let exact = BlockSet::from(self.exact.clone()).union(others);
-        let is_round =
-            |it: &&BlockRange| it.end.is_multiple_of(BUNDLE_BLOCKS) && it.start % 10 == 1;
-        let seams = self.exact.iter().filter(is_round).map(|blocks| blocks.end);
-        exact.union(&seams.filter(|seam| exact.overlaps(just(seam + 1))).map(just).collect())
+        let is_seam = |block: &u64| exact.contains(block - 1) && exact.contains(block + 1);
+        exact.union(&BlockSet::of_blocks(self.round_ends.iter().copied().filter(is_seam)))
     }
 
     fn infer(&self, kept: &Coverage, are_logs: bool) -> Coverage {
@@ -322,6 +327,9 @@ mod tests {
         let (a, b) = (("0_to_499.pq", &[(7, 8, 1)][..]), ("600_to_1249.pq", &[][..]));
         assert_eq!(covered(&[a, b]), "0:500, 600:1250");
         assert_eq!(covered(&[("1_to_1000.pq", &[]), ("1001_to_2000.pq", &[])]), "1:2000");
+        assert_eq!(covered(&[("990_to_1000.pq", &[]), ("1001_to_1029.pq", &[])]), "990:1030");
+        let lack_one = [("991_to_999.pq", &[][..]), ("1001_to_1029.pq", &[])];
+        assert_eq!(covered(&lack_one), "991:1000, 1001:1030");
         assert_eq!(covered(&[("0_to_1000.pq", &[(1000, 1001, 1)])]), "0:1001");
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use rebundle_model::api::tables::Import;
 use rebundle_model::layout::UploadKey;
 use rebundle_model::row_sums::{BlockSums, Recorded, RowSums, SumRows};
@@ -11,6 +12,7 @@ use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, Problem};
 
 use super::{Readers, Turnover, excerpt, spans};
 use crate::columns::may_be_stamp;
+use crate::{blocks, names};
 
 /// So many at a source's end are summed singly, so that a reorg can cut inside their bundles.
 const LAST_BLOCKS: u64 = 2000;
@@ -68,12 +70,16 @@ pub async fn next_sums(
         (singly_from..end).contains(block) && !afresh.contains(BundleId::of_block(*block))
     });
     let mut unread = Vec::<BlockRange>::new();
-    for (files, bundles) in [(files.came, &grown), (new.listing.files.iter().collect(), &afresh)] {
+    let came = files.came;
+    for (files, bundles) in [(came.clone(), &grown), (new.listing.files.iter().collect(), &afresh)]
+    {
         let excerpt = excerpt(new, &files, BlockSet::from(bundles));
         let question =
             SumRows { excerpt, columns: new.columns.clone(), apart: apart.clone(), singly_from };
         let mut found = readers.sum(question).await?;
         unread.extend(found.unread.iter().map(|it| it.blocks));
+        let is_new = |it: &&SourceFile| old.is_none() || came.contains(it);
+        refuse_changed(readers, new, &found.unread.iter().filter(is_new).collect_vec()).await?;
         for (block, sums) in &found.sums.0 {
             all.entry(BundleId::of_block(*block)).or_default().add(sums);
         }
@@ -84,4 +90,26 @@ pub async fn next_sums(
     let unread = BundleSet::covering(unread);
     all.retain(|bundle, _| !unread.contains(*bundle));
     Ok((all, last))
+}
+
+/// For new files that could not be summed. The import has read their blocks, so one that no longer gives even
+/// those has been overwritten since, and no later version could be shown to hold its rows.
+async fn refuse_changed(
+    readers: &impl Readers,
+    new: &Import,
+    files: &[&SourceFile],
+) -> Result<(), Problem> {
+    if files.is_empty() {
+        return Ok(());
+    }
+    let (excerpt, columns) =
+        (excerpt(new, files, spans(files)), blocks::column(&new.columns, &new.block_column));
+    let question = SumRows { excerpt, columns, apart: BTreeSet::new(), singly_from: u64::MAX };
+    readers.sum(question).await?.unread.first().map_or(Ok(()), |file| {
+        Err(Problem::unavailable(format!(
+            "{} has changed while it was being imported",
+            names::shown(file)
+        ))
+        .hint("import it again; nothing was imported"))
+    })
 }

@@ -6,6 +6,8 @@ use itertools::Itertools;
 use rebundle_model::row_sums::Missing;
 use rebundle_model::{BlockSet, Problem, TableName, list_ranges};
 
+use crate::columns::names_a_fork;
+
 const FILES_NAMED: usize = 10;
 
 #[derive(Default)]
@@ -99,7 +101,8 @@ impl Losses {
         let may_be_stamps = blocks.is_empty()
             && (missing.may_be_stamps || missing.rows.count() == 0)
             && !unproven.has_other_cause
-            && !columns.is_empty();
+            && !columns.is_empty()
+            && !columns.iter().any(|it| names_a_fork(it));
         let stamps =
             may_be_stamps.then(|| format!("{}. Otherwise, ", advise_stamps(name, &columns)));
         let hint = format!("{}{otherwise}; nothing was imported", stamps.unwrap_or_default());

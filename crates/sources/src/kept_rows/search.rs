@@ -12,7 +12,7 @@ use rebundle_model::schema::SourceColumn;
 use rebundle_model::{BlockSet, BundleId};
 
 use super::hashes;
-use crate::columns::{self, find, may_be_stamp};
+use crate::columns::{self, find, may_be_stamp, names_a_fork};
 use crate::passes::{Entries, Passes, Tally};
 use crate::steps::concurrently;
 use crate::stores::{Buckets, footer, inputs};
@@ -83,6 +83,7 @@ impl Search<'_> {
                 same.push(column);
             } else {
                 may_be_stamps &= may_be_stamp(&column) || lost.count() == sought;
+                may_be_stamps &= !names_a_fork(&column.name);
                 columns.insert(column.name);
             }
         }

@@ -96,6 +96,27 @@ pub fn is_in_a_partition(folder: &str) -> bool {
     without_series(folder, false).partition.contains(|it| it != '/')
 }
 
+/// Whether their folders give one key different values, as `contract=a/` and `contract=b/` do.
+pub fn are_in_other_partitions(files: [&File; 2]) -> bool {
+    let [a, b] = files.map(|File { name, input, .. }| {
+        let above = input.file.origin.partitions.iter().flat_map(|it| it.split('/'));
+        let folders = above.chain(folder::split(name).0.split('/'));
+        folders.filter(|it| !is_of_a_load(it)).filter_map(|it| it.split_once('=')).collect_vec()
+    });
+    a.iter().cartesian_product(&b).any(|(a, b)| a.0 == b.0 && a.1 != b.1)
+}
+
+/// Whether a folder is named for a time, a range or a load, so that those beside it have the same dataset.
+pub fn is_of_a_load(folder: &str) -> bool {
+    static NUMBER: LazyLock<Regex> = LazyLock::new(|| pattern("^[0-9]+([-_.:T ]|$)"));
+    if folder.contains('=') {
+        return !is_in_a_partition(&format!("{folder}/"));
+    }
+    let Some((word, _)) = folder.split_once(|it: char| it.is_ascii_digit()) else { return false };
+    let word = word.trim_end_matches(['-', '_', '.']);
+    NUMBER.is_match(folder) || NO_PARTITION.is_match(&format!("{word}=")) || is_stamp(word)
+}
+
 /// Whether a path names a shard or a partition. What is numbered 0 is the first of several.
 pub fn is_called_a_share(path: &str) -> bool {
     let (folders, name) = folder::split(path);

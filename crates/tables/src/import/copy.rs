@@ -10,14 +10,39 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, RowSelection};
-use rebundle_columnar::{rows_as_stored, scan_schema};
-use rebundle_model::schema::{Column, Columns};
+use rebundle_columnar::{Input, rows_as_stored, scan_schema};
+use rebundle_model::BlockRange;
+use rebundle_model::schema::{Column, Columns, SourceColumn};
 use rebundle_model::table::{NO_BLOCK_COLUMN, Projection};
-use rebundle_sources::Survey;
 use rebundle_sources::draft::{Found, inspect};
+use rebundle_sources::{File, Survey, blocks, names};
 
 use crate::query::properties_of_copy;
 use crate::stores::Content;
+
+/// A local file with its rows of these blocks, whose name claims no others.
+pub async fn copy_blocks(
+    file: &File,
+    (columns, block_column): (&[SourceColumn], &str),
+    wanted: BlockRange,
+    folder: &std::path::Path,
+) -> anyhow::Result<Found> {
+    let (Input { store, file: listed }, mut kept) = (&file.input, Vec::new());
+    let choose = |_: &_, blocks: &[i64]| {
+        kept.extend(blocks.iter().map(|it| (wanted.start..wanted.end).contains(&(*it as u64))));
+        Ok(())
+    };
+    let column = blocks::column(columns, block_column);
+    blocks::scan(file.input.clone(), column, block_column, None, choose).await?;
+    let (place, projection) =
+        ((&*listed.key, Some(&*listed.etag)), listed.origin.projection.clone());
+    let copy = copy_rows(store, place, projection, kept.into(), folder).await?;
+    let name = match names::parse(&file.name).filter(|it| it.blocks.overlaps(wanted)) {
+        Some(named) => named.within(wanted, &file.name),
+        None => file.name.clone(),
+    };
+    Ok(Found { name, ..copy })
+}
 
 /// The copy has the file's own columns, and no name yet.
 pub async fn copy_rows(

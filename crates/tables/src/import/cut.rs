@@ -13,13 +13,13 @@ use rebundle_model::{BlockRange, BlockSet, Problem, ProblemKind};
 use rebundle_sources::columns::chain_in;
 use rebundle_sources::draft::{Found, inspect};
 use rebundle_sources::names::{self, reaches};
-use rebundle_sources::{File, Survey, Version, blocks, checksums};
+use rebundle_sources::{File, Survey, Version, checksums};
 use tempfile::TempDir;
 
-use super::copy::copy_rows;
+use super::copy::copy_blocks;
 use super::overlap::Source;
 use crate::steps::concurrently;
-use crate::stores::{Buckets, inputs};
+use crate::stores::{Buckets, footer, inputs};
 
 pub struct Cut {
     /// The new files' rows from the block on.
@@ -60,7 +60,7 @@ pub async fn without(
 }
 
 /// As a local file is, so that it has its checksums.
-async fn examine(found: Found, block_column: String) -> anyhow::Result<File> {
+pub async fn examine(found: Found, block_column: String) -> anyhow::Result<File> {
     inspect(Found { bucket: None, ..found }, None, block_column, Survey::default()).await
 }
 
@@ -151,7 +151,14 @@ impl Cut {
         // One that overwrites a file of the source takes its place.
         let keys: HashSet<_> = listed.iter().map(|it| &it.key).collect();
         files.retain(|it| spans(it).overlaps(earlier) && !keys.contains(&it.input.file.key));
-        let blocks = BlockSet::from_iter(files.iter().flat_map(|it| spans(it).hull()));
+        // A name may leave out its last block, if one of the source's begins with that.
+        let starts: HashSet<_> = listed.iter().map(|it| names::span(it).start).collect();
+        let compared = files.iter().filter_map(|file| {
+            let (BlockRange { start, end }, rows) = (spans(file).hull()?, file.input.file.blocks);
+            let is_exclusive = start + 1 < end && rows.end < end && starts.contains(&(end - 1));
+            Some(BlockRange { start, end: end - u64::from(is_exclusive) })
+        });
+        let blocks = BlockSet::from_iter(compared);
         let blocks = blocks.intersection(&earlier.into());
         if blocks.is_empty() {
             return Err(refused.clone().into());
@@ -245,7 +252,13 @@ impl Cut {
         ))
     }
 
-    pub async fn at(from: u64, source: Source<'_>, found: Vec<Found>) -> anyhow::Result<Self> {
+    /// An unverified file of the source is copied only if its ETag shows it sound, where that `needs_proof`.
+    pub async fn at(
+        from: u64,
+        source: Source<'_>,
+        found: Vec<Found>,
+        needs_proof: bool,
+    ) -> anyhow::Result<Self> {
         let Source { access, version: previous, .. } = source;
         let (earlier, later) =
             (BlockRange { start: 0, end: from }, BlockRange { start: from, end: u64::MAX });
@@ -282,61 +295,81 @@ impl Cut {
             with_earlier_rows.extend((rows > 0 && blocks.start < from).then_some(file));
         }
 
-        // The rows of a file that was overwritten in place are gone. The catalog compares their sums.
-        let mut readable = previous.clone();
+        // The rows of a file that was overwritten or deleted are taken from the new files. The catalog compares
+        // their sums.
         let is_overwritten = |old: &SourceFile, new: &File| old.key == new.input.file.key;
+        let mut readable = previous.clone();
         readable
             .listing
             .files
             .retain(|old| !with_earlier_rows.iter().any(|new| is_overwritten(old, new)));
-        let (mut to_copy, others): (Vec<_>, Vec<_>) = with_earlier_rows
+        let (overwriting, others): (Vec<_>, Vec<_>) = with_earlier_rows
             .into_iter()
             .partition(|new| gone.iter().any(|old| is_overwritten(old, new)));
-        let blocks = BlockSet::from_iter(others.iter().map(|it| it.input.file.blocks));
-        let source = Source { version: &readable, ..source };
-        source.refuse_new_rows(&others, &blocks.intersection(&earlier.into())).await?;
-
-        let straddling = readable
-            .listing
-            .files
-            .into_iter()
-            .filter(|it| reaches(it, from) && it.blocks.start < from);
-        to_copy.extend(inputs(access, straddling)?.into_iter().map(File::kept));
-        for file in to_copy {
-            let mut copy = inspect(cut.copy(&file, previous, earlier).await?).await?;
+        let mut to_copy = overwriting.into_iter().map(|it| (it, earlier)).collect_vec();
+        let (extracted, mut lost) =
+            (others.iter().flat_map(|it| spans(it).hull()).collect(), Vec::new());
+        let straddling = readable.listing.files.iter().filter(|it| reaches(it, from));
+        for mut input in inputs(access, straddling.filter(|it| it.blocks.start < from).cloned())? {
+            let rows = BlockRange { end: input.file.blocks.end.min(from), ..input.file.blocks };
+            if BlockSet::from(rows).difference(&extracted).is_empty() && is_gone(&input).await? {
+                readable.listing.files.retain(|it| *it != input.file);
+                lost.push(rows);
+                continue;
+            }
+            let origin = &mut input.file.origin;
+            origin.needs_proof =
+                (needs_proof && origin.is_unverified).then(|| source.name.clone().into());
+            let file = File::kept(input);
+            refuse_damaged(&file).await?;
+            to_copy.push((file, earlier));
+        }
+        let (lost, blocks) = (BlockSet::from(lost), others.iter().map(|it| it.input.file.blocks));
+        let blocks = BlockSet::from_iter(blocks).intersection(&earlier.into()).difference(&lost);
+        Source { version: &readable, ..source }.refuse_new_rows(&others, &blocks).await?;
+        for (file, rows) in others.iter().cartesian_product(lost.ranges()) {
+            // Its name goes on to claim the quiet blocks before the reorg.
+            let end =
+                if rows.end == lost.end() && blocks.end() <= rows.end { from } else { rows.end };
+            let is_there = file.input.file.blocks.overlaps(*rows);
+            to_copy.extend(is_there.then(|| (file.clone(), BlockRange { end, ..*rows })));
+        }
+        for (file, blocks) in to_copy {
+            let mut copy = inspect(cut.copy(&file, previous, blocks).await?).await?;
             let chain = file.input.file.origin.chain.as_deref().or(chain_in(&file.name));
             copy.input.file.origin.chain = chain.map(Into::into);
+            copy.input.file.origin.partitions.clone_from(&file.input.file.origin.partitions);
             cut.copies.push(copy);
         }
         Ok(cut)
     }
 
-    /// A local file with its rows of these blocks, whose name claims no others.
     async fn copy(
         &self,
         file: &File,
         source: &Import,
         wanted: BlockRange,
     ) -> anyhow::Result<Found> {
-        let (Input { store, file: listed }, mut kept) = (&file.input, Vec::new());
-        let column = blocks::column(&source.columns, &source.block_column);
-        let choose = |_: &_, blocks: &[i64]| {
-            kept.extend(blocks.iter().map(|it| (wanted.start..wanted.end).contains(&(*it as u64))));
-            Ok(())
-        };
-        blocks::scan(file.input.clone(), column, &source.block_column, None, choose).await?;
-        let copy = copy_rows(
-            store,
-            (&listed.key, Some(&listed.etag)),
-            listed.origin.projection.clone(),
-            kept.into(),
-            self.folder.path(),
-        )
-        .await?;
-        let name = match names::parse(&file.name).filter(|it| it.blocks.overlaps(wanted)) {
-            Some(named) => named.within(wanted, &file.name),
-            None => file.name.clone(),
-        };
-        Ok(Found { name, ..copy })
+        copy_blocks(file, (&source.columns, &source.block_column), wanted, self.folder.path()).await
+    }
+}
+
+/// Whether a file of the source has been deleted or overwritten.
+async fn is_gone(input: &Input) -> Result<bool, Problem> {
+    match footer(input).await {
+        Err(outage) if outage.kind == ProblemKind::Unavailable => Err(outage),
+        found => Ok(found.is_err_and(|it| it.kind == ProblemKind::Conflict)),
+    }
+}
+
+/// A copy gets checksums of its own, which would hide any damage for good.
+async fn refuse_damaged(File { name, input, .. }: &File) -> Result<(), Problem> {
+    match checksums::hold(input).await {
+        Ok(true) => Ok(()),
+        Err(problem) if problem.kind != ProblemKind::Invalid => Err(problem),
+        Ok(false) | Err(_) => Err(Problem::conflict(format!(
+            "{name} has rows from before the reorg, but is damaged, and fails its checksums"
+        ))
+        .hint("extract all of its blocks again, and import them with `--from-block` at its first; nothing was imported")),
     }
 }

@@ -40,6 +40,11 @@ pub trait Destination {
     /// The columns of a source that are declared to describe its extraction.
     async fn stamps(&self, table: &TableName) -> anyhow::Result<BTreeSet<String>>;
 
+    /// Whether its unverified files are declared to be intact.
+    async fn is_intact(&self, _: &TableName) -> anyhow::Result<bool> {
+        Ok(false)
+    }
+
     /// Of files that are in the store.
     async fn draft(&self, table: &TableName, request: DraftRequest) -> anyhow::Result<Draft> {
         draft::in_place(self.buckets(), request, self.current(table).await?.1, Vec::new()).await
@@ -108,6 +113,10 @@ impl Destination for Client {
 
     async fn stamps(&self, table: &TableName) -> anyhow::Result<BTreeSet<String>> {
         Ok(self.table(table).await?.declared.stamps)
+    }
+
+    async fn is_intact(&self, table: &TableName) -> anyhow::Result<bool> {
+        Ok(self.table(table).await?.declared.intact)
     }
 
     async fn draft(&self, table: &TableName, request: DraftRequest) -> anyhow::Result<Draft> {

@@ -34,6 +34,9 @@ pub async fn find(
     options: &ImportOptions,
     with_csv: bool,
 ) -> anyhow::Result<Vec<Found>> {
+    if let Some(Choice { files, .. }) = &options.choice {
+        return Ok(files.clone());
+    }
     let wanted = Wanted::new(options.only.as_deref(), with_csv)?;
     let location = &options.location;
     let mut found = at_location(access, location, &wanted).await?;
@@ -42,13 +45,6 @@ pub async fn find(
         found.extend(more_csv(&found, all).await?);
         if options.only.is_none() {
             refuse_odd_names(&found).await?;
-        }
-    }
-    if let Some(Choice { names, .. }) = &options.choice {
-        found.retain(|it| names.contains(&it.name));
-        // With `--from-block`, no file would mean a retraction.
-        if found.len() < names.len() {
-            return Err(Problem::unavailable(format!("a file has gone from {location}")).into());
         }
     }
     let only_retracts = options.draft.flags.from_block.is_some()
@@ -68,15 +64,7 @@ pub async fn find(
         return Err(Problem::invalid("only a lookup can be CSV").hint(hint).into());
     }
     super::lakes::refuse(&found, options.only.as_deref()).await?;
-    let is_own_upload = |file: &&Found| {
-        file.bucket.as_deref() == Some(access.data_bucket())
-            && UploadKey::parse(file.meta.location.as_ref()).is_some_and(|it| it.table == *table)
-    };
-    if let Some(Found { name, .. }) = found.iter().find(is_own_upload) {
-        let message = format!("{name} was uploaded for `{table}`, and is collected with it");
-        let hint = "import the local files again, or import these in place under another name";
-        return Err(Problem::invalid(message).hint(hint).into());
-    }
+    refuse_own_uploads(access, table, &found)?;
     found.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(found)
 }
@@ -84,13 +72,31 @@ pub async fn find(
 /// Those that a follower may choose among. There may be none yet.
 pub async fn all_there(
     access: &dyn Buckets,
+    table: &TableName,
     options: &ImportOptions,
 ) -> anyhow::Result<Vec<Found>> {
     let found =
         at_location(access, &options.location, &Wanted::new(options.only.as_deref(), false)?)
             .await?;
     super::lakes::refuse(&found, options.only.as_deref()).await?;
+    refuse_own_uploads(access, table, &found)?;
     Ok(found)
+}
+
+fn refuse_own_uploads(
+    access: &dyn Buckets,
+    table: &TableName,
+    found: &[Found],
+) -> Result<(), Problem> {
+    let is_own_upload = |file: &&Found| {
+        file.bucket.as_deref() == Some(access.data_bucket())
+            && UploadKey::parse(file.meta.location.as_ref()).is_some_and(|it| it.table == *table)
+    };
+    found.iter().find(is_own_upload).map_or(Ok(()), |Found { name, .. }| {
+        let message = format!("{name} was uploaded for `{table}`, and is collected with it");
+        let hint = "import the local files again, or import these in place under another name";
+        Err(Problem::invalid(message).hint(hint))
+    })
 }
 
 async fn at_location(

@@ -140,3 +140,16 @@ fn types_are_only_for_csv() {
     cluster.ok("import k k.csv --append");
     assert_eq!(column(&cluster, "k", "code"), "007 008");
 }
+
+#[test]
+fn a_last_row_of_sums_is_a_total_without_a_label_too() {
+    let cluster = start();
+    let rows = "name,n,usd\na,1,10\nb,2,20\nc,4,50\n";
+    cluster.write("k.csv", format!("{rows},7,80\n"));
+    cluster.run("import k k.csv --lookup").exits(2).says("seems to be a total");
+    // Here the name may just be missing.
+    for (at, more) in [",8,5\n", ",7,80\nd,1,1\n", ",1,1\n,8,81\n"].into_iter().enumerate() {
+        cluster.write("k.csv", format!("{rows}{more}"));
+        cluster.ok(&format!("import k{at} k.csv --lookup"));
+    }
+}

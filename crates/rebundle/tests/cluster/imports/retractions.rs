@@ -1,11 +1,13 @@
 //! `import --from-block`, and the targets that follow it.
 
+mod damage;
 mod earlier_rows;
 mod following;
 mod groups;
 mod joins;
 mod losses;
 mod older_tables;
+mod overlap_hints;
 mod overlaps;
 mod races;
 mod seams;

@@ -171,7 +171,7 @@ impl<'a> Table<'a> {
             }
             totals.add(at, &row).map_err(|it| self.refuse(it))?;
         }
-        Ok(())
+        totals.finish().map_err(|it| self.refuse(it))
     }
 
     /// Whether a word stands above a number or a time, as no value of that column would.

@@ -17,6 +17,11 @@ const TOLERANCE: f64 = 1e-9;
 pub struct Totals {
     /// Of each column.
     sums: Vec<Sum>,
+    /// The rows so far that have text beside their numbers, and those that have none.
+    with_text: usize,
+    without_text: usize,
+    /// The place of the last row, if it is the first without text, and adds up.
+    unlabelled: Option<usize>,
 }
 
 #[derive(Clone, Default)]
@@ -38,6 +43,13 @@ impl Totals {
                     (sum.value - value).abs() < sum.rounding + rounding + value.abs() * TOLERANCE
                 })
         };
+        let is_text = |it: &Cow<str>| !it.is_empty() && it.parse::<f64>().is_err();
+        let has_text = row.iter().flatten().any(is_text);
+        // The third of 1, 2 and 3 is no total.
+        let is_total = |it @ (sum, _): (&Sum, _)| sum.terms > 2 && adds_up(it);
+        let stands_out = !has_text && self.with_text > 0 && self.without_text == 0;
+        self.unlabelled = (stands_out && self.sums.iter().zip(row).any(is_total)).then_some(at);
+        *(if has_text { &mut self.with_text } else { &mut self.without_text }) += 1;
         if !is_labelled(row) {
             for (sum, field) in self.sums.iter_mut().zip(row) {
                 let Some((value, rounding)) = number(field) else { continue };
@@ -46,13 +58,22 @@ impl Totals {
                 sum.terms += 1;
             }
         } else if self.sums.iter().zip(row).any(adds_up) {
-            return Err(Flaw {
-                at,
-                cause: "the row seems to be a total of those above, so sums would double".into(),
-                hint: "delete each row of totals. If it is meant to be one of the lookup's, move it to the top",
-            });
+            return Err(refusal(at));
         }
         Ok(())
+    }
+
+    /// Refuses a last row that is a total without a label.
+    pub fn finish(self) -> Result<(), Flaw> {
+        self.unlabelled.map(refusal).map_or(Ok(()), Err)
+    }
+}
+
+fn refusal(at: usize) -> Flaw {
+    Flaw {
+        at,
+        cause: "the row seems to be a total of those above, so sums would double".into(),
+        hint: "delete each row of totals. If it is meant to be one of the lookup's, move it to the top",
     }
 }
 

@@ -1,46 +1,54 @@
 //! Imports the files that appear in a folder, reorgs included. What it keeps in memory only saves reading them again.
 
+mod extract;
+mod folder;
+mod gaps;
 mod next;
+mod orphans;
+mod overlaps;
+mod refuted;
+mod remarks;
+mod source;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, HashMap};
+use std::slice::from_ref;
 
 use itertools::Itertools;
 use rebundle_client::{Client, Error};
-use rebundle_model::api::revisions::Collection;
+use rebundle_model::api::revisions::{CHANGED_MEANWHILE, Collection};
 use rebundle_model::api::tables::Import;
-use rebundle_model::chains::MAX_BUNDLES_OF_HASHES;
-use rebundle_model::table::{SourceFile, TableVersion};
+use rebundle_model::table::TableVersion;
 use rebundle_model::{
-    BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind,
-    TableId, TableName,
+    BlockRange, BlockSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableId, TableName,
 };
-use rebundle_sources::draft::Found;
-use rebundle_sources::{file_hashes, names};
+use rebundle_sources::names;
+use rebundle_sources::series::Layout;
 
-use self::next::{Claim, Next};
-use super::{Choice, Destination, ImportOptions, Imported, find, import};
-use crate::steps::{Progress, concurrently};
+use self::extract::{Extract, rows_of};
+use self::folder::{FILES_KEPT_FOR, Folder, Standing, State};
+use self::next::{Attempt, Next};
+use self::orphans::File;
+use self::remarks::Remark;
+use self::source::{Remembered, Source, end_of};
+use super::copy::copy_blocks;
+use super::cut::examine;
+use super::overlap::columns_of;
+use super::{Choice, Destination, ImportOptions, Imported, find, import, problem_of};
+use crate::steps::Progress;
 
 const LONGEST_REORG: u64 = 1000;
 
 pub struct Follower {
     table: TableName,
     options: ImportOptions,
-    files: BTreeMap<String, Seen>,
-    source: Option<((TableId, TableVersion), Import)>,
+    folder: Folder,
+    source: Option<Version>,
+    remembered: Remembered,
 }
 
-struct Seen {
-    /// Its size, time and ETag.
-    version: object_store::ObjectMeta,
-    state: State,
-}
-
-enum State {
-    HalfWritten,
-    Read(Claim),
-    /// It is further back than any reorg, and has nothing left to give.
-    Settled,
+struct Version {
+    id: (TableId, TableVersion),
+    import: Import,
 }
 
 /// One look at the folder.
@@ -55,216 +63,223 @@ pub struct Look {
 
 impl Follower {
     pub fn new(table: TableName, options: ImportOptions) -> Self {
-        Self { table, options, files: BTreeMap::new(), source: None }
+        Self {
+            table,
+            options,
+            folder: Folder::default(),
+            source: None,
+            remembered: Remembered::new(),
+        }
     }
 
     /// Makes at most one import.
     pub async fn look(&mut self, client: &Client, progress: &dyn Progress) -> anyhow::Result<Look> {
+        // It is read before the source, or a second follower would repeat a reorg over what the first has appended.
         let revision = client.revision(Collection::Tables).await?;
         self.read_source(client).await?;
-        self.read_files(client).await?;
-        let mut look = Look::default();
-        let mut read = Vec::new();
-        let mut is_behind_half = false;
-        for (name, seen) in self.files.iter().sorted_by_key(|it| it.1.version.last_modified) {
-            match &seen.state {
-                State::HalfWritten => {
-                    look.remarks.insert(format!("Waiting for {name}, which is half written"));
-                    is_behind_half = true;
-                }
-                // Only a name could show that the half written one leaves no gap before it.
-                State::Read(claim) if is_behind_half && claim.named.is_empty() => {}
-                State::Read(claim) => read.push((name.clone(), claim)),
-                State::Settled => {}
-            }
-        }
-        let bundles = BundleSet::covering(read.iter().filter_map(|it| it.1.span));
-        let Some((source, retracted)) = self.source_claim(client, &bundles).await? else {
-            return Ok(Look { has_more: true, ..look });
+        let Some(Next { attempts, remarks, too_deep, may_be_shards, .. }) =
+            self.choose(client).await?
+        else {
+            return Ok(Look { has_more: true, ..Look::default() });
         };
-        let Next { files, from_block, gap, retracted } =
-            next::next(&read.iter().map(|it| it.1).collect_vec(), &source, &retracted);
-        look.remarks.extend(
-            retracted
-                .iter()
-                .map(|it| format!("Passing over {}, which has a retracted hash", read[*it].0)),
-        );
-        look.remarks.extend(gap.map(|(at, blocks)| {
-            format!("Waiting for blocks {blocks}, which come before {}", read[at].0)
-        }));
-
-        let end = source.span.map_or(0, |it| it.end);
-        let chosen = BTreeSet::from_iter(files.iter().map(|it| read[*it].0.clone()));
-        if let Some(from) = from_block.filter(|it| end - it > LONGEST_REORG) {
-            let (table, file) = (&self.table, &read[files[0]].0);
+        if let Some((file, from)) = too_deep {
+            let (table, import) = (&self.table, self.command(Some(&file)));
             return Err(Problem::conflict(format!(
                 "{file} forks from `{table}` at block {from}, over {LONGEST_REORG} blocks before its end"
             ))
-            .hint(format!("move it away, or if that is a reorg, `rebundle import {table} {file} --from-block {from} --replace`")))?;
-        } else if chosen.is_empty() {
-            let is_far_back = |it: &Claim| it.span.is_none_or(|it| it.end + LONGEST_REORG < end);
-            let settled =
-                read.iter().filter(|it| is_far_back(it.1)).map(|it| it.0.clone()).collect_vec();
-            self.settle(&settled);
-            return Ok(look);
+            .hint(format!("move it away, or if that is a reorg, `{import} --from-block {from} --replace`")))?;
         }
-        let mut options = ImportOptions {
-            choice: Some(Choice { names: chosen.clone(), revision }),
-            ..self.options.clone()
-        };
-        options.draft.flags.from_block = from_block;
-        options.draft.flags.append = from_block.is_none() && self.source.is_some();
-        let imported = import(client, &self.table, &options, progress).await?;
-        let has_changed = Some(imported.table.pin.version) != self.version();
-        for name in &chosen {
-            let state = &mut self.files.get_mut(name).expect("it was just read").state;
-            match state {
-                State::Read(claim) if has_changed || claim.is_untried => claim.is_untried = false,
-                // The import has passed it over, and would again.
-                _ => *state = State::Settled,
+        let remarks = remarks.iter().map(|it| it.describe(|file| self.command(file))).collect();
+        let (mut look, mut refusals) = (Look { remarks, ..Look::default() }, Vec::new());
+        for attempt in &attempts {
+            let outcome = self.import(client, (attempt, revision), progress).await;
+            match problem_of(&outcome).filter(|it| is_refusal(it)) {
+                Some(_) => refusals.push(outcome),
+                None => return Ok(self.note(attempt, outcome?, look)),
             }
         }
-        Ok(Look { imported: Some(imported).filter(|_| has_changed), has_more: true, ..look })
+        // Until all shards or partitions have been extracted again, their files are of two forks.
+        let mut files = attempts.iter().flat_map(|it| &it.files);
+        let may_lack_files =
+            may_be_shards || files.any(|it| it.label.is_share) || !self.lost().is_empty();
+        let mut problems = refusals.iter().filter_map(problem_of);
+        if let Some(Problem { message, .. }) = problems.find(|it| may_lack_files || may_pass(it)) {
+            let import = self.command(None);
+            look.remarks.insert(format!(
+                "Waiting for more files, since {message}. If none is to come, `{import} --append` says how to go on"
+            ));
+        } else if let Some(Err(first)) = refusals.into_iter().next() {
+            return Err(first);
+        }
+        Ok(look)
     }
 
     /// The source's, at the last look.
     pub fn version(&self) -> Option<TableVersion> {
-        self.source.as_ref().map(|it| it.0.1)
+        self.source.as_ref().map(|it| it.id.1)
     }
 
-    fn settle<'a>(&mut self, names: impl IntoIterator<Item = &'a String>) {
-        for name in names {
-            self.files.get_mut(name).expect("it was just read").state = State::Settled;
-        }
+    /// The one that imports this file alone, or all.
+    fn command(&self, file: Option<&str>) -> String {
+        let options = self.options.clone();
+        let alone =
+            file.map(|it| ImportOptions { location: it.into(), only: None, ..options.clone() });
+        alone.unwrap_or(options).command(&self.table)
     }
 
-    async fn read_source(&mut self, client: &Client) -> anyhow::Result<()> {
-        let version = match client.pin(&self.table).await {
-            Err(Error::Refused(it)) if it.kind == ProblemKind::NotFound => None,
-            pin => pin.map(|it| Some((it.id, it.version)))?,
+    /// See [`Source::lost`].
+    fn lost(&self) -> BlockSet {
+        let (end, location) = (self.end(), &self.options.location);
+        let is_lost = |name: String| {
+            name.starts_with("s3://")
+                && name.starts_with(location)
+                && !self.folder.files.contains_key(&name)
         };
-        let known = self.source.as_ref().map(|it| it.0);
-        if version != known {
-            let end = self.end();
-            self.source = version.zip(client.current(&self.table).await?.1);
-            // A source that was dropped or has gone back may need any file again.
-            if version.map(|it| it.0) != known.map(|it| it.0) && known.is_some() || self.end() < end
-            {
-                self.files.retain(|_, it| !matches!(it.state, State::Settled));
-            }
-        }
-        Ok(())
-    }
-
-    fn listed(&self) -> &[SourceFile] {
-        self.source.as_ref().map_or(&[], |it| &it.1.listing.files)
+        let listed = self.source.iter().flat_map(|it| &it.import.listing.files);
+        let last = listed.filter(|it| it.blocks.end + FILES_KEPT_FOR > end);
+        last.filter(|it| is_lost(names::shown(it))).map(names::span).collect()
     }
 
     fn end(&self) -> u64 {
-        self.listed().iter().map(|it| names::span(it).end).max().unwrap_or(0)
+        self.source.as_ref().map_or(0, |it| end_of(&it.import))
     }
 
-    async fn read_files(&mut self, client: &Client) -> anyhow::Result<()> {
-        let found = find::all_there(client.buckets(), &self.options).await?;
-        let present = BTreeMap::from_iter(found.iter().map(|it| (&it.name, &it.meta)));
-        let is_first_look = self.files.is_empty();
-        self.files.retain(|name, it| present.get(name) == Some(&&it.version));
-        let end = self.end();
-        let listed =
-            self.listed().iter().map(|it| ((ending(&names::shown(it)), it.bytes), names::span(it)));
-        let listed = BTreeMap::from_iter(listed);
-        let given = self
-            .options
-            .draft
-            .block_column
-            .clone()
-            .or(self.source.as_ref().map(|it| it.1.block_column.clone()));
-        let block_column = given.unwrap_or_else(|| DEFAULT_BLOCK_COLUMN.into());
-        let read = |file: Found| {
-            let listed = listed.get(&(ending(&file.name), file.meta.size)).copied();
-            // At its start it would otherwise read the hashes of all history.
-            let is_known = file.bucket.is_some() || named(&file.name, None).is_some();
-            let is_old =
-                is_first_look && is_known && listed.is_some_and(|it| it.end + LONGEST_REORG < end);
-            let block_column = block_column.clone();
-            async move {
-                let state = match is_old {
-                    true => State::Settled,
-                    false => file_hashes::read(&file, &block_column)
-                        .await?
-                        .map_or(State::HalfWritten, |it| {
-                            State::Read(claim(&file.name, it, listed))
-                        }),
-                };
-                Ok((file.name, Seen { version: file.meta, state }))
-            }
+    fn block_column(&self) -> String {
+        let known = self.source.as_ref().map(|it| &it.import.block_column);
+        let column = self.options.draft.block_column.as_ref().or(known);
+        column.map_or(DEFAULT_BLOCK_COLUMN, String::as_str).into()
+    }
+
+    async fn read_source(&mut self, client: &Client) -> anyhow::Result<()> {
+        let id = match client.pin(&self.table).await {
+            Err(Error::Refused(it)) if it.kind == ProblemKind::NotFound => None,
+            pin => pin.map(|it| Some((it.id, it.version)))?,
         };
-        let new =
-            found.iter().filter(|it| !self.files.contains_key(&it.name)).cloned().collect_vec();
-        self.files.extend(concurrently(new, || (), read).await?);
+        let known = self.source.as_ref().map(|it| it.id);
+        if id != known {
+            let end = self.end();
+            let current = id.zip(client.current(&self.table).await?.1);
+            self.source = current.map(|(id, import)| Version { id, import });
+            // A source that was dropped or has gone back may need any file again.
+            if known.is_some_and(|known| id.is_none_or(|it| it.0 != known.0)) || self.end() < end {
+                self.folder = Folder::default();
+            }
+        }
         Ok(())
     }
 
-    /// With its retracted hashes, in these `bundles`. None if it has changed since its files were read.
-    async fn source_claim(
+    /// None if the source has changed since it was read.
+    async fn choose(&mut self, client: &Client) -> anyhow::Result<Option<Next>> {
+        let found = find::all_there(client.buckets(), &self.table, &self.options).await?;
+        let location = &self.options.location;
+        let absolute = std::path::absolute(location).map(|it| it.display().to_string());
+        let spellings = [location.clone(), absolute.unwrap_or_default()];
+        let layout = Layout::new(&spellings, found.iter().map(|it| &*it.name));
+        let (block_column, import) =
+            (self.block_column(), self.source.as_ref().map(|it| &it.import));
+        self.folder.read(found, import, &block_column).await?;
+        let standings = match import {
+            Some(import) => self.folder.standings(import, &mut self.remembered).await?,
+            None => HashMap::new(),
+        };
+        let (files, mut remarks) = self.whole_files(&layout, &standings);
+        let source = match &self.source {
+            Some(Version { id: (_, version), import }) => {
+                let wanted = (&layout, files.iter().map(|it| it.extract.span).collect());
+                Source::read(client, (&self.table, *version, import), wanted, &mut self.remembered)
+                    .await?
+            }
+            None => Some(Source::default()),
+        };
+        let Some(source) = source else { return Ok(None) };
+        let kept_from = source.end.saturating_sub(FILES_KEPT_FOR).max(source.keep_from);
+        let old = files.iter().filter(|it| it.extract.span.end <= kept_from);
+        let old = old.map(|it| it.extract.name.clone()).collect_vec();
+        let mut next = next::next(files, Source { lost: self.lost(), ..source });
+        next.remarks.append(&mut remarks);
+        for (name, seen) in &mut self.folder.files {
+            let is_done = next.is_caught_up || standings.get(name) == Some(&Standing::Imported);
+            if is_done && old.binary_search(name).is_ok() {
+                seen.state = State::Settled;
+            }
+        }
+        Ok(Some(next))
+    }
+
+    /// By their names, and with a remark on each other one.
+    fn whole_files(
+        &self,
+        layout: &Layout,
+        standings: &HashMap<String, Standing>,
+    ) -> (Vec<File>, Vec<Remark>) {
+        let all = self.folder.files.iter();
+        let half = all.clone().filter(|it| matches!(it.1.state, State::HalfWritten));
+        let first_half = half.clone().map(|it| it.1.found.meta.last_modified).min();
+        let files = all.filter_map(|(name, seen)| {
+            let State::Read(read) = &seen.state else { return None };
+            let (label, written) =
+                (layout.label(name, rows_of(&read.blocks)), seen.found.meta.last_modified);
+            let standing = standings.get(name).copied().unwrap_or(Standing::Unknown);
+            // Only a name could show that a half written file leaves no gap before this one.
+            let is_behind = first_half.is_some_and(|it| it <= written) && label.blocks.is_none();
+            (!is_behind || standing != Standing::Unknown).then_some(File {
+                extract: Extract::new(name.clone(), label, read.clone())?,
+                written: Some(written.into()),
+                standing,
+                is_taken: false,
+                is_untried: standing == Standing::Unknown && !seen.is_tried,
+                is_futile: seen.is_futile_at.is_some() && seen.is_futile_at == self.version(),
+            })
+        });
+        (files.collect(), half.map(|it| Remark::HalfWritten { file: it.0.clone() }).collect())
+    }
+
+    async fn import(
         &self,
         client: &Client,
-        bundles: &BundleSet,
-    ) -> anyhow::Result<Option<(Claim, BTreeSet<(u64, u32)>)>> {
-        let Some(((_, version), _)) = self.source else { return Ok(Some(Default::default())) };
-        let (mut present, mut retracted) = (Vec::new(), Vec::new());
-        // Nothing was retracted far beyond its end, where a first import has all of its files.
-        let known = BundleSet::covering([BlockRange {
-            start: 0,
-            end: self.end() + MAX_BUNDLES_OF_HASHES * BUNDLE_BLOCKS,
-        }]);
-        for page in
-            bundles.intersection(&known).iter().collect_vec().chunks(MAX_BUNDLES_OF_HASHES as usize)
-        {
-            let mut found = client.hashes(&self.table, &page.iter().copied().collect()).await?;
-            if found.version != version {
-                return Ok(None);
+        (attempt, revision): (&Attempt, u64),
+        progress: &dyn Progress,
+    ) -> anyhow::Result<Imported> {
+        let (copies, block_column, mut files) =
+            (tempfile::tempdir()?, self.block_column(), Vec::new());
+        for file in &attempt.files {
+            let mut found = self.folder.files[&file.name].found.clone();
+            if !file.is_whole() {
+                let whole = examine(found, block_column.clone()).await?;
+                let current = BlockRange { start: 0, end: file.until };
+                let columns = (&*columns_of(from_ref(&whole))?, &*block_column);
+                found = copy_blocks(&whole, columns, current, copies.path()).await?;
             }
-            present.append(&mut found.present);
-            retracted.append(&mut found.retracted);
+            files.push(found);
         }
-        let named = self
-            .listed()
-            .iter()
-            .filter_map(|it| named(&names::shown(it), (it.rows > 0).then_some(it.blocks)));
-        let span = BlockSet::from_iter(self.listed().iter().map(names::span)).hull();
-        let claim = Claim {
-            hashes: present.into_iter().collect(),
-            named: named.collect(),
-            span,
-            is_untried: false,
-        };
-        Ok(Some((claim, retracted.into_iter().collect())))
+        files.sort_by(|a, b| a.name.cmp(&b.name));
+        let mut options =
+            ImportOptions { choice: Some(Choice { files, revision }), ..self.options.clone() };
+        options.draft.flags.from_block = attempt.from_block;
+        options.draft.flags.append = attempt.from_block.is_none() && self.source.is_some();
+        import(client, &self.table, &options, progress).await
+    }
+
+    fn note(&mut self, attempt: &Attempt, imported: Imported, mut look: Look) -> Look {
+        let version = imported.table.pin.version;
+        let has_changed = Some(version) != self.version();
+        for file in &attempt.files {
+            let seen = self.folder.files.get_mut(&file.name).expect("it was just read");
+            look.has_more |= has_changed || seen.is_futile_at != Some(version);
+            (seen.is_tried, seen.is_futile_at) = (true, Some(version).filter(|_| !has_changed));
+        }
+        Look { imported: Some(imported).filter(|_| has_changed), ..look }
     }
 }
 
-/// A file's name and folder, as the source has them.
-fn ending(path: &str) -> String {
-    match path.starts_with("s3://") {
-        true => path.into(),
-        false => path.rsplit('/').take(2).join("/"),
-    }
+/// Of the files, as opposed to an outage or a lost race.
+fn is_refusal(problem: &Problem) -> bool {
+    matches!(problem.kind, ProblemKind::Invalid | ProblemKind::Conflict)
+        && !problem.message.contains(CHANGED_MEANWHILE)
 }
 
-/// The source has `listed` a file of this name and size for those blocks.
-fn claim(name: &str, hashes: BTreeMap<u64, u32>, listed: Option<BlockRange>) -> Claim {
-    let rows = hashes
-        .keys()
-        .minmax()
-        .into_option()
-        .map(|(first, last)| BlockRange { start: *first, end: last + 1 });
-    let named = named(name, rows);
-    let span = named.or(rows);
-    Claim { hashes, named: named.into_iter().collect(), span, is_untried: listed != span }
-}
-
-/// The blocks that a file's name gives it alone, unless its `rows` show that those numbers are no blocks.
-fn named(name: &str, rows: Option<BlockRange>) -> Option<BlockRange> {
-    let blocks = names::parse(name).filter(|it| !it.is_part)?.blocks;
-    rows.is_none_or(|it| blocks.start <= it.start && it.end <= blocks.end).then_some(blocks)
+/// Whether files that have yet to come can lift a refusal: a shard, or the blocks that these follow.
+fn may_pass(Problem { message, hint, .. }: &Problem) -> bool {
+    message.contains("not follow")
+        || hint.as_ref().is_some_and(|it| it.contains("--allow-missing-shards"))
 }

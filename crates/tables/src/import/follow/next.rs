@@ -1,185 +1,280 @@
-//! Decides a follower's next import from the folder and the source alone, so that it needs no state.
+//! Chooses the files of a follower's next import, from the folder and the source alone. The import judges them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::fmt;
 
 use itertools::Itertools;
-use rebundle_model::chains::Fingerprint;
-use rebundle_model::{BlockRange, BlockSet, BundleId};
+use rebundle_model::BlockRange;
 
-/// What a file or the source says of the chain.
-#[derive(Clone, Debug, Default)]
-pub struct Claim {
-    pub hashes: BTreeMap<u64, Fingerprint>,
-    /// The blocks that names say it has every row of.
-    pub named: BlockSet,
-    /// From its first block to its last, by names or rows.
-    pub span: Option<BlockRange>,
-    /// It is a file that the source is not known to have. It may hold further rows of the source's blocks.
-    pub is_untried: bool,
-}
+use super::extract::{Extract, doubt_last_blocks};
+use super::folder::Standing;
+use super::gaps::Gaps;
+use super::orphans::{File, Reorg, Replay};
+use super::overlaps::Overlaps;
+use super::refuted::{Judge, Verdict};
+use super::remarks::Remark;
+use super::source::Source;
 
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Debug, Default)]
 pub struct Next {
-    /// The places of the files to import.
-    pub files: Vec<usize>,
+    /// Ways to import the same first file. Each is for the case that the import refuses those before it.
+    pub attempts: Vec<Attempt>,
+    pub remarks: Vec<Remark>,
+    /// A file that forks from the source before its horizon, and the block.
+    pub too_deep: Option<(String, u64)>,
+    /// Other files may have further rows of any file's blocks.
+    pub may_be_shards: bool,
+    /// No file is left to import, but for any after a gap.
+    pub is_caught_up: bool,
+}
+
+pub struct Attempt {
+    pub files: Vec<Extract>,
     pub from_block: Option<u64>,
-    /// The place of a file that waits, and the blocks that no file has before it.
-    pub gap: Option<(usize, BlockRange)>,
-    /// The places of those with a retracted hash.
-    pub retracted: Vec<usize>,
 }
 
-impl Claim {
-    /// The first block in which they are on different forks.
-    fn fork(&self, other: &Self) -> Option<u64> {
-        let (own, its) = self.span.zip(other.span).filter(|(a, b)| a.overlaps(*b))?;
-        let shared = own.start.max(its.start)..own.end.min(its.end);
-        let blocks = self
-            .hashes
-            .range(shared.clone())
-            .merge(other.hashes.range(shared))
-            .map(|it| *it.0)
-            .dedup();
-        let (mut first, mut is_proved) = (None, false);
-        for block in blocks {
-            let (own, its) = (self.hashes.get(&block), other.hashes.get(&block));
-            // A hash covers all blocks before it.
-            if own == its {
-                (first, is_proved) = (None, false);
-                continue;
-            }
-            first.get_or_insert(block);
-            let speaks =
-                |side: &Self, hash: Option<_>| hash.is_some() || side.named.contains(block);
-            is_proved |= speaks(self, own) && speaks(other, its);
-        }
-        first.filter(|_| is_proved)
-    }
-
-    /// The first block that it would add to a `source`.
-    fn first_beyond(&self, source: &Self) -> Option<u64> {
-        let end = source.span.map_or(0, |it| it.end);
-        let named = self
-            .named
-            .difference(&source.named)
-            .intersection(&BlockRange { start: end, end: u64::MAX }.into());
-        let hashed = self.hashes.keys().find(|it| !source.hashes.contains_key(it)).copied();
-        hashed.into_iter().chain(named.hull().map(|it| it.start)).min()
+impl fmt::Debug for Attempt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}", self.identity())
     }
 }
 
-/// The `files` are in the order in which they were written. A reorg comes before any append, or the new
-/// fork's later files would be retracted with the old one.
-pub fn next(files: &[&Claim], source: &Claim, retracted: &BTreeSet<(u64, Fingerprint)>) -> Next {
-    let is_retracted =
-        |file: &Claim| file.hashes.iter().any(|(block, hash)| retracted.contains(&(*block, *hash)));
-    let (passed, open): (Vec<_>, Vec<_>) =
-        (0..files.len()).partition(|it| is_retracted(files[*it]));
-    let mut next = Next { retracted: passed, ..Next::default() };
-    // Where each has forked from an older file, and from where on a newer one has orphaned it.
-    let (mut forks, mut orphaned_from, mut lowest) = (BTreeMap::new(), BTreeMap::new(), u64::MAX);
-    for &at in open.iter().rev() {
-        orphaned_from.insert(at, lowest);
-        if let Some(block) = files[..at].iter().filter_map(|older| files[at].fork(older)).min() {
-            forks.insert(at, block);
-            lowest = lowest.min(block);
-        }
+impl Attempt {
+    fn identity(&self) -> (Vec<String>, Option<u64>) {
+        (self.files.iter().map(|it| it.name.clone()).collect(), self.from_block)
     }
-    let mut new = Vec::new();
-    for at in open {
-        let (file, is_in_force) = (files[at], |block: &u64| *block < orphaned_from[&at]);
-        match file.fork(source) {
-            // A file that only lacks rows may be from before those, whose own file has been deleted.
-            Some(block)
-                if is_in_force(&block)
-                    && (forks.contains_key(&at) || file.hashes.range(block..).next().is_some()) =>
-            {
-                return Next { files: vec![at], from_block: Some(block), ..next };
+}
+
+pub fn next(mut files: Vec<File>, mut source: Source) -> Next {
+    doubt_last_blocks(files.iter_mut().map(|it| &mut it.extract).chain(&mut source.files));
+    let may_be_shards = source.is_sharded() || are_shards(&files);
+    for File { extract, is_taken, .. } in &mut files {
+        *is_taken = source.first_lacking(extract).is_none()
+            && source.fork(extract, may_be_shards).is_none();
+    }
+    let mut replay = Replay::new(files, &source, may_be_shards);
+    let judge = Judge { files: &replay.files, source: &source, may_be_shards };
+    let verdicts = replay.files.iter().map(|it| judge.verdict(it)).collect_vec();
+    let mut choice = Choice { source: &source, wait_from: u64::MAX, next: Next::default() };
+    let mut undecided = Vec::new();
+    for (File { extract, .. }, verdict) in replay.files.iter_mut().zip(verdicts) {
+        let Some((verdict, from)) = verdict else { continue };
+        extract.until = from;
+        let (file, is_share) = (extract.name.clone(), extract.label.is_share || may_be_shards);
+        let remark = Remark::SetAside { file, is_share, verdict };
+        match verdict {
+            Verdict::MayBeBack(block) | Verdict::Undated(block) => undecided.push((block, remark)),
+            Verdict::Unreplaced(block) => {
+                choice.wait_from = choice.wait_from.min(block + 1);
+                choice.next.remarks.push(remark);
             }
-            Some(_) => {}
-            None => {
-                let whole = file.hashes.keys().next_back().copied().filter(|_| file.is_untried);
-                let is_new = file.first_beyond(source).or(whole).is_some_and(|it| is_in_force(&it));
-                new.extend(file.span.filter(|_| is_new).map(|it| (it, at)));
-            }
+            Verdict::Retracted | Verdict::Overtaken => choice.next.remarks.push(remark),
         }
     }
-    new.sort_by_key(|(span, at)| (span.start, *at));
-    let (mut reach, mut is_exact) =
-        (source.span.map(|it| it.end), source.span.is_some_and(|it| source.named.end() == it.end));
-    for (place, &(span, at)) in new.iter().enumerate() {
-        let is_named = !files[at].named.is_empty();
-        let missing =
-            reach.map(|start| BlockRange { start, end: span.start }).filter(|it| it.start < it.end);
-        // Without names, blocks between two files may just be quiet, but a whole bundle cannot be told from a gap.
-        let skips_a_bundle = |it: &BlockRange| {
-            BundleId::of_block(it.end).0 > BundleId::of_block(it.start.saturating_sub(1)).0 + 1
-        };
-        if let Some(missing) = missing.filter(|it| is_named && is_exact || skips_a_bundle(it)) {
-            next.gap = Some((at, missing));
-            break;
-        }
-        // One that overlaps another is imported by itself, and the other is then judged against the source.
-        let overlaps = reach.is_some_and(|it| span.start < it)
-            || new.get(place + 1).is_some_and(|it| it.0.overlaps(span));
-        if !overlaps || next.files.is_empty() {
-            next.files.push(at);
-        }
-        if overlaps {
-            break;
-        }
-        (reach, is_exact) = (Some(span.end), is_named);
+    replay.run(&source);
+    let undecided = undecided.into_iter().min_by_key(|it| it.0);
+    let reorg =
+        replay.reorg().filter(|reorg| undecided.as_ref().is_none_or(|it| reorg.from <= it.0));
+    let ties = replay
+        .ties()
+        .map(|(both, block)| Remark::Tie { files: both.map(|it| it.name.clone()), block });
+    let ties = ties.collect_vec();
+    if !ties.is_empty() {
+        choice.next.remarks.extend(ties);
+    } else if let Some(reorg) = reorg {
+        // It comes before any append, or the new fork's later files would be retracted with the old one.
+        choice.take_reorg(&replay, reorg);
+        let undecided = undecided.filter(|_| choice.next.attempts.is_empty());
+        choice.next.remarks.extend(undecided.map(|it| it.1));
+    } else if let Some((_, remark)) = undecided {
+        choice.next.remarks.push(remark);
+    } else {
+        choice.append(&replay);
+        choice.next.is_caught_up = choice.next.attempts.is_empty() && choice.wait_from == u64::MAX;
     }
+    choice.next.may_be_shards = may_be_shards;
+    let mut next = choice.next;
+    next.attempts = next.attempts.into_iter().unique_by(Attempt::identity).collect();
     next
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+fn are_shards(files: &[File]) -> bool {
+    let sorted = files.iter().map(|it| &it.extract).sorted_by_key(|it| it.span);
+    sorted.tuple_windows().any(|(a, b)| a.has_other_rows_than(b))
+}
 
-    /// A named file with a hash in every tenth block. Forks differ from the block that is their number.
-    fn file(start: u64, end: u64, fork: u64) -> Claim {
-        let hash = |block: u64| (block, if block < fork { 1 } else { fork as u32 });
-        let span = BlockRange { start, end };
-        Claim {
-            hashes: (start..end).step_by(10).map(hash).collect(),
-            named: span.into(),
-            span: Some(span),
-            is_untried: false,
+struct Choice<'a> {
+    source: &'a Source,
+    /// No file is appended that begins here or later.
+    wait_from: u64,
+    next: Next,
+}
+
+impl Choice<'_> {
+    fn take_reorg(&mut self, replay: &Replay, Reorg { from, at }: Reorg) {
+        let (source, file) = (self.source, replay.files[at].extract.name.clone());
+        if from < source.horizon() {
+            self.next.too_deep = Some((file, from));
+            return;
+        }
+        let winners = self.reaching(replay, from);
+        let end = winners.iter().map(|it| it.reach()).fold(from, u64::max);
+        // A late copy of an orphan looks the same, but is followed by no file.
+        if let Some(last) = source.files.iter().map(|it| it.span.start).max()
+            && end <= last.max(from)
+        {
+            self.next.remarks.push(Remark::ShortFork { file, from, end });
+            return;
+        }
+        let is_rooted = |it: &&Extract| {
+            let mut earlier = it.current_hashes().take_while(|it| it.0 < from);
+            earlier.any(|it| source.has(it)) || it.read.parent.is_some() || from == 0
+        };
+        if !winners.iter().any(is_rooted) {
+            self.next.remarks.push(Remark::MayBeDeeper { file, from });
+        }
+        // A late shard may have rows before the fork that the source lacks.
+        let lacking = winners.iter().filter_map(|it| source.first_lacking(it)).fold(from, u64::min);
+        let starts =
+            winners.iter().map(|it| it.span.start.max(source.keep_from)).fold(from, u64::min);
+        self.replace_lost(replay, from);
+        for from in [from, lacking, starts] {
+            self.replace_from(replay, from, None);
         }
     }
 
-    fn decide(files: &[Claim], source: Claim) -> (Vec<usize>, Option<u64>, Option<usize>) {
-        let next = next(&Vec::from_iter(files), &source, &BTreeSet::new());
-        (next.files, next.from_block, next.gap.map(|it| it.0))
+    fn append(&mut self, replay: &Replay) {
+        let source = self.source;
+        let beyond = BlockRange { start: source.end, end: u64::MAX };
+        self.next.remarks.extend(
+            replay.presumed_orphans(beyond).map(|(file, reorg)| Remark::Presumed {
+                file: file.name.clone(),
+                from: reorg.from,
+            }),
+        );
+        self.replace_lost(replay, u64::MAX);
+        for file in (Gaps { replay, source }).unrefuted_shares() {
+            self.wait_from = self.wait_from.min(file.span.end);
+            let from = file.span.start.max(file.until).max(source.keep_from);
+            self.next.remarks.push(Remark::Unrefuted { file: file.name.clone(), from });
+        }
+        let mut new = replay.files.iter().filter(|it| self.is_new(it, replay)).collect_vec();
+        new.retain(|it| it.extract.span.start < self.wait_from && !self.is_too_late(&it.extract));
+        new.sort_by_key(|it| (it.extract.span.start, Reverse(it.extract.current().end)));
+        let mut files = new.iter().map(|it| &it.extract).collect_vec();
+        let gaps = Gaps { replay, source };
+        self.next.remarks.extend(gaps.end_at_the_first(&mut files, gaps.end_of_source()));
+        let Some(&first) = new.first().filter(|_| !files.is_empty()) else { return };
+        if first.standing != Standing::PassedOver {
+            let is_appended = |it: &&&File| it.standing != Standing::PassedOver;
+            files.truncate(new.iter().take_while(is_appended).count());
+            // An empty file is not listed, so only its name can show that it had the block before these.
+            let round = replay.files.iter().map(|it| &it.extract).filter(|it| {
+                it.read.blocks.is_empty()
+                    && it.label.has_round_end
+                    && it.span.end + 1 == files[0].span.start
+            });
+            let round = round.take(1).cloned().collect_vec();
+            let ways = [
+                Overlaps::OfShards.choose(&files),
+                vec![files[0].clone()],
+                Overlaps::All.choose(&files),
+            ];
+            let ways = ways
+                .map(|files| Attempt { files: [round.clone(), files].concat(), from_block: None });
+            self.next.attempts.extend(ways);
+        }
+        // An append cannot bring a retracted file back, nor take part of a block's rows once more.
+        if !source.covered.is_empty() {
+            let BlockRange { start, end } = first.extract.current();
+            let seams = source.reorgs.iter().rev().map(|it| it.from);
+            let seam = seams.into_iter().find(|it| start < *it && *it < end);
+            let lacking = source.first_lacking(&first.extract).into_iter().chain(seam);
+            for from in [lacking.fold(source.end, u64::min), start.min(source.end)] {
+                self.replace_from(replay, from.max(source.keep_from), Some(&first.extract));
+            }
+        }
     }
 
-    #[test]
-    fn files_are_appended_up_to_a_gap() {
-        let files = [file(100, 200, 999), file(0, 100, 999), file(300, 400, 999)];
-        assert_eq!(decide(&files, Claim::default()), (vec![1, 0], None, Some(2)));
-        assert_eq!(decide(&files, file(0, 200, 999)), (vec![], None, Some(2)));
+    fn is_new(&self, File { extract, is_untried, is_futile, .. }: &File, replay: &Replay) -> bool {
+        let may_have_more = *is_untried
+            && (extract.is_whole() || replay.may_be_shards)
+            && extract.current_hashes().any(|it| it.0 >= self.source.keep_from);
+        !is_futile && (may_have_more || self.source.first_lacking(extract).is_some())
     }
 
-    #[test]
-    fn the_file_written_last_wins_and_orphans_the_older_ones_from_there_on() {
-        let files = [file(0, 100, 999), file(100, 200, 999), file(50, 100, 70), file(100, 150, 70)];
-        assert_eq!(decide(&files, Claim::default()), (vec![0], None, None));
-        assert_eq!(decide(&files, file(0, 100, 999)), (vec![2], Some(70), None));
-        assert_eq!(decide(&files, file(0, 100, 70)), (vec![3], None, None));
-        assert_eq!(decide(&files, file(0, 150, 70)), (vec![], None, None));
+    /// Before the horizon, the files that would show this one to be an orphan may be forgotten.
+    fn is_too_late(&mut self, file: &Extract) -> bool {
+        let source = self.source;
+        let beside = source.files.iter().filter(|it| it.span.overlaps(file.span)).collect_vec();
+        let is_a_partition = file.claimed.is_some()
+            && !beside.is_empty()
+            && beside.iter().all(|it| it.label.series != file.label.series);
+        let is_late = file.span.end <= source.horizon()
+            && !is_a_partition
+            && file.current_hashes().any(|it| source.covered.contains(it.0))
+            && !file.current_hashes().any(|it| source.has(it));
+        self.next.remarks.extend(is_late.then(|| Remark::TooLate { file: file.name.clone() }));
+        is_late
     }
 
-    #[test]
-    fn a_fork_may_only_add_or_lack_a_blocks_rows_if_names_show_that() {
-        let whole = file(0, 100, 999);
-        let mut fewer = whole.clone();
-        fewer.hashes.remove(&90);
-        let both = [whole.clone(), fewer.clone()];
-        assert_eq!(decide(&both, whole.clone()), (vec![1], Some(90), None));
-        assert_eq!(decide(&both[1..], whole.clone()), (vec![], None, None));
-        assert_eq!(decide(&both[..1], fewer.clone()), (vec![0], Some(90), None));
-        fewer.named = BlockSet::default();
-        assert_eq!(decide(&[whole.clone(), fewer], whole), (vec![], None, None));
+    /// The folder's files that have that block or a later one, in order, and up to any gap.
+    fn reaching<'a>(&mut self, replay: &'a Replay, from: u64) -> Vec<&'a Extract> {
+        let all = replay.files.iter().rev().filter(|it| it.written.is_some()).map(|it| &it.extract);
+        let all = all.filter(|it| from.max(it.span.start) < it.current().end);
+        let mut all = all.filter(|it| it.span.start < self.wait_from).collect_vec();
+        all.sort_by_key(|it| (it.span.start.max(from), Reverse(it.current().end)));
+        self.next
+            .remarks
+            .extend(Gaps { replay, source: self.source }.end_at_the_first(&mut all, Some(from)));
+        all
+    }
+
+    /// Adds the attempts to import from that block on, with a file that is `wanted`. None loses a hash that is not
+    /// orphaned.
+    fn replace_from(&mut self, replay: &Replay, from: u64, wanted: Option<&Extract>) {
+        let all = self.reaching(replay, from);
+        let own = replay.files.iter().filter(|it| it.written.is_none()).map(|it| &it.extract);
+        for overlaps in [Overlaps::All, Overlaps::OfShards, Overlaps::None] {
+            let files = overlaps.choose(&all);
+            let kept = BTreeSet::from_iter(files.iter().flat_map(Extract::current_hashes));
+            let is_lost =
+                |it: &&Extract| it.current_hashes().any(|it| from <= it.0 && !kept.contains(&it));
+            if let Some(lost) = own.clone().find(is_lost) {
+                let remark = Remark::Gone { file: lost.name.clone(), from };
+                let is_stuck = self.next.attempts.is_empty() && matches!(overlaps, Overlaps::All);
+                self.next.remarks.extend(is_stuck.then_some(remark));
+            } else if wanted.is_none_or(|wanted| files.iter().any(|it| it.name == wanted.name)) {
+                self.next.attempts.push(Attempt { files, from_block: Some(from) });
+            }
+        }
+    }
+
+    /// The first block of the source's deleted files, if others have been written in their place.
+    fn first_replaced(&self, replay: &Replay) -> Option<u64> {
+        let is_replaced = |blocks: &&BlockRange| {
+            let mut new = replay
+                .files
+                .iter()
+                .filter(|it| it.written.is_some() && it.standing == Standing::Unknown);
+            new.any(|it| it.extract.current().overlaps(**blocks))
+        };
+        self.source
+            .lost
+            .ranges()
+            .iter()
+            .find(is_replaced)
+            .map(|it| it.start.max(self.source.keep_from))
+    }
+
+    /// An import that takes the place of deleted files comes first, since the source cannot be read until then.
+    fn replace_lost(&mut self, replay: &Replay, before: u64) {
+        let remarks = self.next.remarks.len();
+        self.first_replaced(replay)
+            .filter(|it| *it < before)
+            .into_iter()
+            .for_each(|it| self.replace_from(replay, it, None));
+        self.next.remarks.truncate(remarks);
     }
 }

@@ -1,5 +1,9 @@
 //! `import --follow` keeps a source on the fork of its folder's last file.
 
+mod exporter;
+mod folders;
+mod histories;
+
 use std::fs::{self, File};
 use std::ops::Range;
 use std::time::{Duration, SystemTime};

@@ -1,0 +1,131 @@
+//! What a follower says of the files that it waits for or passes over.
+
+use rebundle_model::BlockRange;
+
+use super::LONGEST_REORG;
+use super::refuted::Verdict;
+
+#[derive(Debug)]
+pub enum Remark {
+    HalfWritten {
+        file: String,
+    },
+    SetAside {
+        file: String,
+        is_share: bool,
+        verdict: Verdict,
+    },
+    /// No file has these blocks before it.
+    Gap {
+        file: String,
+        blocks: BlockRange,
+    },
+    /// It is a shard or partition that only its time or a retraction orphans, from that block on.
+    Unrefuted {
+        file: String,
+        from: u64,
+    },
+    /// It has the next blocks, but is taken for an orphan.
+    CouldFill {
+        file: String,
+        is_share: bool,
+        from: u64,
+    },
+    /// It has blocks that the source lacks, but is older than a reorg.
+    Presumed {
+        file: String,
+        from: u64,
+    },
+    Tie {
+        files: [String; 2],
+        block: u64,
+    },
+    /// The new fork's files end before the source's last one begins.
+    ShortFork {
+        file: String,
+        from: u64,
+        end: u64,
+    },
+    MayBeDeeper {
+        file: String,
+        from: u64,
+    },
+    /// An import from that block would lose rows of the source's file.
+    Gone {
+        file: String,
+        from: u64,
+    },
+    TooLate {
+        file: String,
+    },
+}
+
+impl Remark {
+    /// `import` gives the command that imports one file, or all.
+    pub fn describe(&self, import: impl Fn(Option<&str>) -> String) -> String {
+        // An import from a block must have all shards and partitions.
+        let with_others = |file: &str, is_share: &bool| import((!is_share).then_some(file));
+        match self {
+            Self::HalfWritten { file } => format!("Waiting for {file}, which is half written"),
+            Self::SetAside { file, verdict: Verdict::Retracted, .. } => {
+                format!("Passing over {file}, which has a retracted hash")
+            }
+            Self::SetAside { file, verdict: Verdict::Overtaken, .. } => {
+                format!("Passing over {file}, which is of an earlier fork")
+            }
+            Self::SetAside { file, is_share, verdict: Verdict::Unreplaced(block) } => format!(
+                "Waiting at {file}, whose block {block} was retracted, and is in no other file. If it is an \
+                 orphan, move it away. Otherwise run `{} --from-block {block}`",
+                with_others(file, is_share)
+            ),
+            Self::SetAside { file, is_share, verdict: Verdict::MayBeBack(block) } => format!(
+                "Waiting at {file}, which has a retracted hash, but is the last file of block {block}. If the \
+                 chain has gone back to its fork, run `{} --from-block {block}`. Otherwise extract its blocks again",
+                with_others(file, is_share)
+            ),
+            Self::SetAside { file, verdict: Verdict::Undated(block), .. } => format!(
+                "Waiting at {file}, which forks from the source at block {block}, but is older than the source's \
+                 later files. If it is an orphan, move it away. Otherwise move any orphans away, and run \
+                 `{} --from-block {block}`",
+                import(None)
+            ),
+            Self::Gap { file, blocks } => {
+                format!("Waiting for blocks {blocks}, which come before {file}")
+            }
+            Self::Unrefuted { file, from } => format!(
+                "Waiting at {file}, which is older than a reorg, but disagrees with no file. If it is an orphan, move \
+                 it away. Otherwise move any orphans away, and run `{} --from-block {from}`",
+                import(None)
+            ),
+            Self::CouldFill { file, is_share, from } => format!(
+                "{file} has those blocks, but is taken for an orphan. If it is none, run `{} --from-block {from}`",
+                with_others(file, is_share)
+            ),
+            Self::Presumed { file, from } => format!(
+                "Passing over {file}, which was written before the reorg at block {from}. If it is of the new fork, \
+                 write it again"
+            ),
+            Self::Tie { files: [a, b], block } => format!(
+                "Waiting at {a} and {b}, which disagree from block {block}, and were written at the same time. Write \
+                 the present fork's files again from there on"
+            ),
+            Self::ShortFork { file, from, end } => format!(
+                "Waiting for blocks from {end} on, before {file} is taken as a reorg at block {from}. If it is an \
+                 orphan, move it away. If the source's later files are of its fork, write them again"
+            ),
+            Self::MayBeDeeper { file, from } => format!(
+                "{file} has no block before {from} that agrees with the source, so the reorg may be deeper. To \
+                 be sure, extract again from an earlier block"
+            ),
+            Self::Gone { file, from } => format!(
+                "Waiting for the rows of {file} from block {from} on, which an import from there would lose. \
+                 Extract them again"
+            ),
+            Self::TooLate { file } => format!(
+                "Passing over {file}, which ends over {LONGEST_REORG} blocks back, and shares no hash with the \
+                 source. If it is no orphan, run `{} --append`",
+                import(Some(file))
+            ),
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# A follower lost a reorg's other files
+
+**Found by:** An independent test of feeds.
+
+**How it showed:** Of a reorg's shards, or of two ranges that landed out of order, only the last stayed.
+
+**Cause:** The winner orphaned all older files, and was imported alone.
+
+**Fix:** It spares those that may be of its fork, and [all go in one import](../choosing-files.md).
+
+**Test:** `a_reorgs_shards_and_ranges_may_land_a_look_apart_and_in_any_order`.
+
+**Cost:** A reorg waits until its files reach the source's last one.
