@@ -18,6 +18,7 @@ mod filters;
 mod hash_keys;
 mod import;
 mod inspector;
+mod lines;
 mod link;
 mod listings;
 mod metrics;
@@ -33,6 +34,7 @@ mod verify;
 
 use std::sync::Arc;
 
+use axum::middleware::from_fn_with_state;
 use rebundle_catalog_core::{Answer, Command, Records, Result, backup_eras};
 use rebundle_iceberg::Warehouse;
 use rebundle_model::api::nodes::Role;
@@ -46,6 +48,7 @@ use crate::collector::Collector;
 use crate::driver::{Driver, Inbox};
 use crate::file_checks::FileChecks;
 use crate::inspector::Inspector;
+use crate::lines::Lines;
 use crate::metrics::Metrics;
 use crate::recent::Recent;
 use crate::stored::Confirmed;
@@ -125,7 +128,8 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     node.activate(
         (api::routes(shared.clone(), collector.clone()))
             .merge(link::routes(shared))
-            .merge(rebundle_iceberg::routes(warehouse.clone(), &node)),
+            .merge(rebundle_iceberg::routes(warehouse.clone(), &node))
+            .layer(from_fn_with_state(Lines::new(), lines::serve)),
     );
 
     let mut tasks = tokio::task::JoinSet::new();

@@ -4,8 +4,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::thread;
 
 use futures::TryFutureExt;
 use futures::future::try_join_all;
@@ -14,12 +12,9 @@ use rebundle_catalog_core::{Records, Result};
 use rebundle_iceberg::Moment;
 use rebundle_model::Problem;
 use rebundle_model::state::Record;
+use rebundle_node::reads::{self, Reader};
 use rebundle_node::{Snapshot, State};
 use tokio::runtime::Handle;
-use tokio::task::JoinError;
-
-/// The threads of one question about many tables. Each waits for a dozen reads of a table, one after another.
-const READERS: usize = 64;
 
 pub enum Stored {
     /// Whatever is durable at each read. That suffices for the only writer, who knows the rest.
@@ -33,7 +28,7 @@ impl Stored {
         self,
         question: impl FnOnce(&dyn Records) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        tokio::task::spawn_blocking(move || question(&self)).await.map_err(interrupted)?
+        reads::in_turn(move |reader| question(&Asked { stored: &self, reader })).await
     }
 
     async fn get(&self, key: &str) -> Result<Option<Vec<u8>>> {
@@ -69,18 +64,7 @@ impl Records for Stored {
     }
 
     fn fan_out(&self, count: usize, read: &(dyn Fn(&dyn Records, usize) + Sync)) {
-        let (runtime, next) = (Handle::current(), AtomicUsize::new(0));
-        let work = || {
-            let _entered = runtime.enter();
-            let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-            numbers.take_while(|it| *it < count).for_each(|it| read(self, it));
-        };
-        thread::scope(|scope| {
-            // If no thread can be had, this one does it all.
-            (1..count.min(READERS))
-                .for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, work)));
-            work();
-        });
+        Reader::default().fan_out(count, |it| read(self, it));
     }
 
     fn damaged(&self, evidence: String) -> Problem {
@@ -88,6 +72,32 @@ impl Records for Stored {
             Self::Latest(state) => state.undecodable(evidence).into(),
             Self::At(snapshot) => snapshot.undecodable(evidence).into(),
         }
+    }
+}
+
+/// As one question reads them. Its reads fail once nobody waits for the answer.
+struct Asked<'a> {
+    stored: &'a Stored,
+    reader: &'a Reader,
+}
+
+impl Records for Asked<'_> {
+    fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
+        self.reader.require_asker()?;
+        self.stored.get_many(keys)
+    }
+
+    fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {
+        self.reader.require_asker()?;
+        self.stored.scan(range, limit)
+    }
+
+    fn fan_out(&self, count: usize, read: &(dyn Fn(&dyn Records, usize) + Sync)) {
+        self.reader.fan_out(count, |it| read(self, it));
+    }
+
+    fn damaged(&self, evidence: String) -> Problem {
+        self.stored.damaged(evidence)
     }
 }
 
@@ -112,8 +122,4 @@ pub async fn read<T: Send + 'static>(
     question: impl FnOnce(&dyn Records) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     Stored::At(state.snapshot().await?).read(question).await
-}
-
-fn interrupted(error: JoinError) -> Problem {
-    Problem::unavailable(format!("the catalog could not read its state: {error}"))
 }

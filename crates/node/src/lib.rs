@@ -13,6 +13,7 @@ pub mod link;
 mod mirror;
 mod node;
 pub mod ports;
+pub mod reads;
 mod tls;
 mod turns;
 pub mod users;

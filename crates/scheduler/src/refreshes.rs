@@ -6,6 +6,7 @@
 mod applies;
 mod freshness;
 mod handover;
+mod rounds;
 mod switches;
 mod verdicts;
 
@@ -23,12 +24,14 @@ use rebundle_model::refresh::{Pass, PlanQuestion};
 use rebundle_model::schema::Columns;
 use rebundle_model::state::Change;
 use rebundle_model::{Problem, ProblemKind, RunId, StageName, TableName, UserName};
-use rebundle_node::{Caller, Node, State, Turns, now};
+use rebundle_node::{Caller, FairSemaphore, Node, State, Turns, now};
 use rebundle_scheduler_core::refresh::{self, Refresh, Steps};
 use rebundle_scheduler_core::{Command, Submission, Submitted};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use self::freshness::Survey;
+use self::rounds::Rounds;
 use self::verdicts::{Listener, Verdicts};
 use crate::driver::Core;
 use crate::runs::Runs;
@@ -42,6 +45,8 @@ const GATHER: Duration = Duration::from_millis(20);
 const SUBMITS_AT_ONCE: usize = 64;
 const MAX_MISSES: u32 = 5;
 const MAX_UNFINISHED_PER_USER: usize = 100;
+/// Dry runs and looks at one table's state that are with the catalog, and one user's share.
+const PREVIEWS_AT_ONCE: (u32, u32) = (8, 4);
 /// Holds the ID of each refresh that has ended, the latest end first.
 const HISTORY: Range<&str> = "refresh-history/".."refresh-history0";
 const ENDED_LISTED: usize = 20;
@@ -59,6 +64,8 @@ pub struct Refreshes {
     /// A cancel must find the machine that works for its refresh.
     handing_over: Mutex<()>,
     verdicts: Verdicts,
+    surveys: Arc<Rounds<Result<Arc<Survey>, Problem>>>,
+    previews: FairSemaphore,
     unfinished: parking_lot::Mutex<BTreeMap<RunId, Arc<Machine>>>,
 }
 
@@ -133,6 +140,8 @@ impl Refreshes {
             switching: Turns::default(),
             handing_over: Mutex::new(()),
             verdicts: Verdicts::default(),
+            surveys: Rounds::new(),
+            previews: FairSemaphore::new("plans", PREVIEWS_AT_ONCE.0, PREVIEWS_AT_ONCE.1),
             unfinished,
         });
         for record in &records {
@@ -141,7 +150,12 @@ impl Refreshes {
         Ok(all)
     }
 
-    pub async fn dry_run(&self, question: &PlanQuestion) -> Result<Refreshed, Problem> {
+    pub async fn dry_run(
+        &self,
+        user: &UserName,
+        question: &PlanQuestion,
+    ) -> Result<Refreshed, Problem> {
+        let _turn = self.previews.acquire(user, 1).await?;
         let at_work = self.core.query(|core, _| core.writers_by_run()).await?.into_keys().collect();
         let question = PlanQuestion { at_work, ..question.clone() };
         Ok(refresh::dry_run(self.submitter.plan_refresh(&question).await?))

@@ -4,6 +4,8 @@ const SESSION = "rebundle-session";
 const PATIENCE_MILLIS = 15_000;
 // Less than it takes for a view to be called out of date.
 const ASIDE_MILLIS = 4000;
+// For an answer that may go through every table. Giving up wastes what the cluster has done for it.
+const COSTLY_MILLIS = 60_000;
 // A scheduler gives each node 3 s to answer, so one that takes much longer is frozen itself.
 const HEALTH_MILLIS = 5000;
 
@@ -39,6 +41,8 @@ const session = (id = localStorage.getItem(SESSION)) => `Session ${id}`;
 export const hasSession = () => localStorage.getItem(SESSION) != null;
 
 export const get = (...path) => request("GET", path, session());
+
+export const getCostly = (...path) => request("GET", path, session(), "", COSTLY_MILLIS);
 
 // For what a view can do without. Undefined if there is no answer soon.
 export const aside = (path, query) => request("GET", path, session(), query, ASIDE_MILLIS).catch(() => undefined);

@@ -1,12 +1,14 @@
 // What tables are made from, and what is stale in them.
 
 import { stepsOf } from "./advice.js";
-import { get } from "./api.js";
+import { getCostly } from "./api.js";
 import { badge, faint, h, link, prose, table } from "./dom.js";
 import { counted } from "./format.js";
 
 // These answers can cost the catalog seconds, so one is kept this many times as long as it took.
 const KEPT_TIMES = 10;
+// After a failure, the next try waits as long as this one took, up to this.
+const LONGEST_PAUSE_MILLIS = 30_000;
 // A view is shown without an answer that takes longer, and gets it on a later turn.
 const WAIT_MILLIS = 500;
 
@@ -21,8 +23,11 @@ async function costly(...path) {
   const now = performance.now();
   if (now < entry.until) return entry.answer;
   entry.until = Infinity;
-  const keep = (answer) => Object.assign(entry, { answer, until: answer ? now + (performance.now() - now) * KEPT_TIMES : 0 });
-  await Promise.race([get(...path).then(keep, () => keep()), new Promise((resolve) => setTimeout(resolve, WAIT_MILLIS))]);
+  const keep = (answer) => {
+    const took = performance.now() - now;
+    Object.assign(entry, { answer, until: now + (answer ? took * KEPT_TIMES : took + Math.min(took, LONGEST_PAUSE_MILLIS)) });
+  };
+  await Promise.race([getCostly(...path).then(keep, () => keep()), new Promise((resolve) => setTimeout(resolve, WAIT_MILLIS))]);
   return entry.answer;
 }
 

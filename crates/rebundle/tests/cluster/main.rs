@@ -12,6 +12,7 @@ mod commands;
 mod commits;
 mod comparisons;
 mod copies;
+mod crowds;
 mod declare;
 mod dialects;
 mod diff;

@@ -13,7 +13,6 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{App, Shared};
-use crate::refreshes::question_of;
 
 pub fn routes() -> OpenApiRouter<Arc<App>> {
     OpenApiRouter::new()
@@ -26,7 +25,7 @@ pub fn routes() -> OpenApiRouter<Arc<App>> {
 #[utoipa::path(get, path = "/api/v1/freshness", tag = "refreshes",
     responses((status = OK, body = [Freshness]), (status = "default", body = Problem)))]
 async fn freshness_of_all(app: Shared, caller: Caller) -> ApiResult<Vec<Freshness>> {
-    Ok(Json(app.refreshes.freshness(&question_of(caller), None).await?))
+    Ok(Json(app.refreshes.freshness_of_all(caller).await?))
 }
 
 /// Show one table's state, and what the caller can do about it. An import has none
@@ -38,8 +37,7 @@ async fn freshness(
     caller: Caller,
     Path(table): Path<TableName>,
 ) -> ApiResult<Option<Freshness>> {
-    let all = app.refreshes.freshness(&question_of(caller), Some(table.clone())).await?;
-    Ok(Json(all.into_iter().find(|it| it.table == table)))
+    Ok(Json(app.refreshes.freshness(caller, table).await?))
 }
 
 /// Ask what to do about a run that has failed or was cancelled

@@ -62,7 +62,7 @@ async fn dry_refresh(
     caller: Caller,
     Json(request): Json<RefreshRequest>,
 ) -> ApiResult<Refreshed> {
-    Ok(Json(app.refreshes.dry_run(&question(caller, request)?).await?))
+    Ok(Json(app.refreshes.dry_run(&caller.name(), &question(caller, request)?).await?))
 }
 
 /// List the unfinished refreshes, and the 20 that ended last, newest first
