@@ -6,7 +6,7 @@ import os
 import shutil
 import subprocess
 import tempfile
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
 from importlib import metadata
 from typing import IO, Any
@@ -24,6 +24,9 @@ from .errors import (
 log = logging.getLogger("rebundle")
 
 ERRORS = {2: Refused, 3: Overloaded, 4: OutcomeUnknown, 130: OutcomeUnknown, None: OutcomeUnknown}
+# A list that happened to be empty would give no flag, and so take everything.
+ALL_IF_ABSENT = {"blocks": "blocks", "select": "models", "address": "contracts", "only": "files"}
+Binary = bytes | bytearray | memoryview
 
 
 def find_binary() -> str:
@@ -40,28 +43,37 @@ def find_binary() -> str:
 def flags(options: Mapping[str, object]) -> Iterator[str]:
     for name, given in options.items():
         flag = "--from" if name == "sources" else "--" + name.replace("_", "-")
-        values = [given]
-        if isinstance(given, Sequence) and not isinstance(given, str | range):
-            values = list(given)
-        elif isinstance(given, Mapping):
-            values = [f"{key}={value}" for key, value in given.items()]
-        # Without the flag, a list that happened to be empty would overwrite the whole table.
-        if name == "blocks" and not values:
-            raise Refused("`blocks` is empty; leave it out to mean all blocks")
         if given is True:
             yield flag
         elif given is not None and given is not False:
-            yield from (f"{flag}={spell(value)}" for value in values)
+            yield from (f"{flag}={value}" for value in spell_all(name, given))
 
 
-def spell(value: object) -> str:
+def spell_all(name: str, given: object) -> list[str]:
+    if isinstance(given, Mapping):
+        return [f"{key}=" + spell(f"{name}[{key!r}]", value) for key, value in given.items()]
+    if not isinstance(given, Sequence) or isinstance(given, str | range | Binary):
+        return [spell(name, given)]
+    if not given and name in ALL_IF_ABSENT:
+        raise Refused(f"`{name}` is empty; leave it out to mean all {ALL_IF_ABSENT[name]}")
+    return [spell(name, value) for value in given]
+
+
+def spell(name: str, value: object) -> str:
+    """Refuses what `str` would only describe, such as `None` or a list."""
     match value:
+        case bytes() | bytearray() | memoryview():
+            raise Refused(f"`{name}` is bytes; give it as text, such as `'0x' + value.hex()`")
         case range(step=1):
             return f"{value.start}:{value.stop}"
         case timedelta():
             return f"{value // timedelta(milliseconds=1)}ms"
         case os.PathLike():
             return os.fsdecode(value)
+        case str() | range():
+            return str(value)
+        case None | Iterable():
+            raise Refused(f"`{name}` must be one text or number, not {value!r:.80}")
         case _:
             return str(value)
 

@@ -265,6 +265,11 @@ fn a_project_is_applied_and_its_failure_names_the_models() {
 assert [it['change'] for it in cluster.dry_apply('p', param={'by': 1})] == ['new']
 assert cluster.apply('p', select=['a'], param={'by': 1})['tables'][0]['bundles'] == 2
 raises(rebundle.Refused, 'a.sql', cluster.apply, 'p')
+raises(rebundle.Refused, 'is empty', cluster.apply, 'p', select=[], param={'by': 3})
+raises(rebundle.Refused, 'is empty', cluster.decode, 'x.json', out='p', address=())
+raises(rebundle.Refused, 'is bytes', cluster.apply, 'p', param={'by': b'3'})
+for value in None, [3], {3}:
+    raises(rebundle.Refused, 'one text or number', cluster.apply, 'p', param={'by': value})
 open('p/b.sql', 'w').write('-- rebundle: --check \"n < 0\"\\nselect * from a')
 failure = raises(rebundle.ApplyFailed, 'b.sql', cluster.apply, 'p', param={'by': 1})
 assert [it['state'] for it in failure.apply['tables']] == ['done', 'failed']
