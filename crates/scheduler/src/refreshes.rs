@@ -27,7 +27,7 @@ use rebundle_model::{Problem, ProblemKind, RunId, StageName, TableName, UserName
 use rebundle_node::{Caller, FairSemaphore, Node, State, Turns, now};
 use rebundle_scheduler_core::refresh::{self, Refresh, Steps};
 use rebundle_scheduler_core::{Command, Submission, Submitted};
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, MutexGuard, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::freshness::Survey;
@@ -44,7 +44,9 @@ const GATHER: Duration = Duration::from_millis(20);
 /// Enough for the tables of one level to arrive together, and share their scans.
 const SUBMITS_AT_ONCE: usize = 64;
 const MAX_MISSES: u32 = 5;
-const MAX_UNFINISHED_PER_USER: usize = 100;
+const MAX_AT_WORK_PER_USER: usize = 100;
+/// With those that only wait for others' runs to end, of which there is one for each request.
+const MAX_UNFINISHED_PER_USER: usize = 2000;
 /// Dry runs and looks at one table's state that are with the catalog, and one user's share.
 const PREVIEWS_AT_ONCE: (u32, u32) = (8, 4);
 /// Holds the ID of each refresh that has ended, the latest end first.
@@ -61,7 +63,7 @@ pub struct Refreshes {
     accepting: Turns<RunId>,
     /// From the look at a stage until its publish or restore is recorded.
     switching: Turns<StageName>,
-    /// A cancel must find the machine that works for its refresh.
+    /// A cancel must find the machine that works for its refresh. Only its holder edits two at once.
     handing_over: Mutex<()>,
     verdicts: Verdicts,
     surveys: Arc<Rounds<Result<Arc<Survey>, Problem>>>,
@@ -81,7 +83,19 @@ struct Machine {
     listener: Listener,
 }
 
+/// A machine's next state. Nothing else changes the machine while this lasts.
+struct Edit<'a> {
+    machine: &'a Machine,
+    next: Refresh,
+    _turn: MutexGuard<'a, ()>,
+}
+
 impl Machine {
+    async fn edit(&self) -> Edit<'_> {
+        let _turn = self.changing.lock().await;
+        Edit { machine: self, next: self.durable.borrow().clone(), _turn }
+    }
+
     /// A run's ID stands for the versions that it reads. If plan after plan asks for the same ones,
     /// they were not collected, and what is missing of them is lost.
     fn judge_refusal(&self, run: &RunId, problem: Problem) -> Problem {
@@ -212,15 +226,28 @@ impl Refreshes {
         } else if unless_unknown(self.runs.status(id).await)?.is_some() {
             return Err(taken());
         }
-        let is_own = |it: &&Arc<Machine>| it.durable.borrow().status().user == *user;
-        if self.unfinished.lock().values().filter(is_own).count() >= MAX_UNFINISHED_PER_USER {
-            let message = format!(
-                "`{user}` has {MAX_UNFINISHED_PER_USER} unfinished refreshes, the most that one user may"
-            );
-            return Err(Problem::new(ProblemKind::Overloaded, message)
-                .hint("nothing was started; try again when one has ended"));
+        self.require_room(user).map(|()| None)
+    }
+
+    fn require_room(&self, user: &UserName) -> Result<(), Problem> {
+        let (mut at_work, mut unfinished) = (0, 0);
+        for machine in self.unfinished.lock().values() {
+            let refresh = machine.durable.borrow();
+            if refresh.status().user == *user {
+                unfinished += 1;
+                at_work += usize::from(!refresh.is_standing_by());
+            }
         }
-        Ok(None)
+        let full = if at_work >= MAX_AT_WORK_PER_USER {
+            format!("{MAX_AT_WORK_PER_USER} refreshes at work")
+        } else if unfinished >= MAX_UNFINISHED_PER_USER {
+            format!("{MAX_UNFINISHED_PER_USER} unfinished refreshes")
+        } else {
+            return Ok(());
+        };
+        let message = format!("`{user}` has {full}, the most that one user may");
+        Err(Problem::new(ProblemKind::Overloaded, message)
+            .hint("nothing was started; try again when one has ended, or name many tables in one"))
     }
 
     /// Returns once a refresh that has found its reservation in force is recorded.
@@ -322,20 +349,35 @@ impl Refreshes {
         machine: &Machine,
         change: impl FnOnce(&mut Refresh) -> T,
     ) -> Result<T, Problem> {
-        let _turn = machine.changing.lock().await;
-        let mut next = machine.durable.borrow().clone();
-        let answer = change(&mut next);
-        if next != *machine.durable.borrow() {
-            let (mut changes, RefreshStatus { run, ended_at, .. }) = (next.save(), next.status());
+        let mut edit = machine.edit().await;
+        let answer = change(&mut edit.next);
+        self.commit(vec![edit], Vec::new()).await?;
+        Ok(answer)
+    }
+
+    /// In one write with these `changes`, so a takeover finds all or none.
+    async fn commit(
+        &self,
+        mut edits: Vec<Edit<'_>>,
+        mut changes: Vec<Change>,
+    ) -> Result<(), Problem> {
+        edits.retain(|it| it.next != *it.machine.durable.borrow());
+        for Edit { next, .. } in &edits {
+            let RefreshStatus { run, ended_at, .. } = next.status();
             let over_at = ended_at.or(next.is_over().then(|| now().wall));
             let key = over_at.map(|at| format!("{}{:020}/{run}", HISTORY.start, u64::MAX - at.0));
-            changes.extend(key.map(|key| Change::put(key, run)));
-            self.state.commit(changes).await?;
-            let is_done = next.status().state == RunState::Done;
-            while is_done && self.state.require_marked().await.is_err() {}
+            changes.extend(next.save().into_iter().chain(key.map(|key| Change::put(key, run))));
+        }
+        if changes.is_empty() {
+            return Ok(());
+        }
+        self.state.commit(changes).await?;
+        let is_done = edits.iter().any(|it| it.next.status().state == RunState::Done);
+        while is_done && self.state.require_marked().await.is_err() {}
+        for Edit { machine, next, _turn } in edits {
             machine.durable.send_replace(next);
         }
-        Ok(answer)
+        Ok(())
     }
 
     async fn see_through(&self, machine: &Machine) -> Result<(), Problem> {

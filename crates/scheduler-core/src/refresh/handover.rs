@@ -61,7 +61,7 @@ impl Refresh {
         true
     }
 
-    /// Once the `heir` has durably taken it over.
+    /// In the same write as the `heir` [takes it over](Self::take_over).
     pub fn hand_over(&mut self, heir: RunId) {
         self.status.continued_by = self.is_open().then_some(heir);
     }

@@ -40,25 +40,33 @@ impl Refreshes {
             working = self.get(&heir).await?;
         }
         if let Some(machine) = self.machine(&working.status().run) {
-            if working.outlasts(&id) {
-                self.withdraw(&id).await?;
-            }
-            self.change(&machine, |it| it.cancel_for(&id)).await?;
+            self.cancel_in(&machine, &id).await?;
         }
         drop(turn);
         self.status(&id, Duration::ZERO).await
     }
 
-    async fn withdraw(&self, id: &RunId) -> Result<(), Problem> {
-        let shown = self.status(id, Duration::ZERO).await?;
-        if shown.state.has_ended() {
-            return Ok(());
-        } else if let Some(machine) = self.machine(id) {
-            return self.change(&machine, |it| it.withdraw(shown, now().wall)).await;
+    /// If this `machine` goes on for others, the refresh is shown as cancelled by the same write.
+    async fn cancel_in(&self, machine: &Machine, id: &RunId) -> Result<(), Problem> {
+        let mut working = machine.edit().await;
+        let (shown, own_machine) = (self.status(id, Duration::ZERO).await?, self.machine(id));
+        let (mut edits, mut changes) = (Vec::new(), Vec::new());
+        if working.next.outlasts(id) && !shown.state.has_ended() {
+            if working.next.status().run == *id {
+                working.next.withdraw(shown, now().wall);
+            } else if let Some(own) = &own_machine {
+                let mut own = own.edit().await;
+                own.next.withdraw(shown, now().wall);
+                edits.push(own);
+            } else {
+                let mut own = self.get(id).await?;
+                own.withdraw(shown, now().wall);
+                changes.push(own.save_again());
+            }
         }
-        let mut own = self.get(id).await?;
-        own.withdraw(shown, now().wall);
-        Ok(self.state.commit(vec![own.save_again()]).await?)
+        working.next.cancel_for(id);
+        edits.push(working);
+        self.commit(edits, changes).await
     }
 
     /// Some of the refreshes that are left to cancel, for each cancelled one that still works.
@@ -73,7 +81,6 @@ impl Refreshes {
         ids
     }
 
-    /// After a takeover in between, the heir just takes over again.
     pub(super) async fn hand_over(&self, machine: &Machine) -> Result<(), Problem> {
         if !machine.durable.borrow().is_standing_by() {
             return Ok(());
@@ -81,11 +88,11 @@ impl Refreshes {
         let _turn = self.handing_over.lock().await;
         let own = machine.durable.borrow().clone();
         let Some(heir) = self.heir(&own).filter(|_| own.is_standing_by()) else { return Ok(()) };
-        if self.change(&heir, |it| it.take_over(&own)).await? {
-            let heir = heir.durable.borrow().status().run.clone();
-            self.change(machine, |it| it.hand_over(heir)).await?;
+        let (mut heir, mut own) = (heir.edit().await, machine.edit().await);
+        if heir.next.take_over(&own.next) {
+            own.next.hand_over(heir.next.status().run.clone());
         }
-        Ok(())
+        self.commit(vec![heir, own], Vec::new()).await
     }
 
     /// The earliest of those that can take over from this one.
