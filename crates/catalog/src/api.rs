@@ -18,8 +18,8 @@ use rebundle_model::api::import_pages::{MAX_PAGE_BYTES, PagesQuery};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::tables::{
-    Collected, Import, ImportFlags, JobStatus, Publish, TableDetail, TableFiles, TableSummary,
-    Upload, UploadRequest, Written,
+    Collected, Import, ImportFlags, JobStatus, Publish, TableContent, TableDetail, TableFiles,
+    TableSnapshot, TableSummary, Upload, UploadRequest, Written,
 };
 use rebundle_model::schema::Columns;
 use rebundle_model::table::TablePin;
@@ -47,6 +47,7 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     tables,
     table,
     files,
+    snapshot,
     pin,
     pins,
     stages::list_stages,
@@ -103,6 +104,7 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/tables", get(tables))
         .route("/api/v1/tables/{table}", get(table).delete(drop_table))
         .route("/api/v1/tables/{table}/files", get(files))
+        .route("/api/v1/tables/{table}/snapshot", get(snapshot))
         .route("/api/v1/tables/{table}/pin", get(pin))
         .route("/api/v1/versions/{id}/{version}", get(listings::files_in))
         .route("/api/v1/tables/{table}/coverage", get(table_coverage))
@@ -221,6 +223,31 @@ async fn files(
 ) -> EncodedResult {
     let files = |records: &dyn Records, table: &Table| read::files(records, &table.name);
     Ok(listings::of_version(&shared, &caller, name, "files", files).await?)
+}
+
+/// List those files with the blocks that the same version stands for
+#[utoipa::path(get, path = "/api/v1/tables/{table}/snapshot",
+    params(("table" = String, Path)),
+    responses((status = OK, body = TableSnapshot), (status = "default", body = Problem)))]
+async fn snapshot(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Path(name): Path<TableName>,
+) -> EncodedResult {
+    let subject = name.clone();
+    let Json(table) = answer(&shared, &caller, move |it| read::table(it, &subject)).await?;
+    if !table.is_import() {
+        crate::upgrade::wait_for(&shared, vec![table.id]).await?;
+    }
+    let snapshot = |records: &dyn Records, table: &Table| {
+        let files = read::files(records, &table.name)?;
+        let coverage = match &files.content {
+            TableContent::Imported(listing) => listing.coverage(),
+            TableContent::Target(_) => coverage::of(records, table)?,
+        };
+        Ok(TableSnapshot { files, coverage })
+    };
+    Ok(listings::of_version(&shared, &caller, name, "snapshot", snapshot).await?)
 }
 
 /// Show a table's identity, columns and present version

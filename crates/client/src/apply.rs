@@ -4,32 +4,14 @@ use std::time::Duration;
 
 use rebundle_model::api::apply::{ApplyRequest, ApplyStatus, DryApply};
 use rebundle_model::api::revisions::Collection;
-use rebundle_model::api::stages::{StageSummary, SwitchRequest};
-use rebundle_model::{RunId, RunSeq, StageName};
+use rebundle_model::api::stages::StageSummary;
+use rebundle_model::{RunId, StageName};
 use reqwest::Method;
 
 use crate::service::{Effect, Request};
 use crate::{Client, READING, Result};
 
 impl Client {
-    /// Starts an apply, or attaches to it if it has this ID and body already.
-    ///
-    /// Its place in the order is reserved first, as a run's is.
-    pub async fn apply(&self, id: &RunId, request: &ApplyRequest) -> Result<ApplyStatus> {
-        let path = format!("reservations/{id}?models={}", request.models.len());
-        let RunSeq(seq) = self.catalog(Request::new(Method::POST, path, Effect::Reads)).await?;
-        let put = Request::new(Method::PUT, format!("applies/{id}?seq={seq}"), Effect::Idempotent);
-        self.scheduler(put.json(request).taking(READING)).await
-    }
-
-    /// Starts the publish or the restore of a stage, which is then followed as an apply.
-    pub async fn switch(&self, id: &RunId, request: &SwitchRequest) -> Result<ApplyStatus> {
-        let reserve = Request::new(Method::POST, format!("reservations/{id}"), Effect::Reads);
-        let RunSeq(seq) = self.catalog(reserve).await?;
-        let put = Request::new(Method::PUT, format!("switches/{id}?seq={seq}"), Effect::Idempotent);
-        self.scheduler(put.json(request).taking(READING)).await
-    }
-
     pub async fn stages(&self) -> Result<Vec<StageSummary>> {
         self.catalog(Request::get("stages")).await
     }

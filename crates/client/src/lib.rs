@@ -9,6 +9,7 @@ mod error;
 mod http;
 mod refresh;
 mod service;
+mod submit;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,15 +20,13 @@ use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::import_pages;
 use rebundle_model::api::nodes::{CatalogPressure, Faults, NodeStatus, Role};
 use rebundle_model::api::reorgs::TakenReorg;
-use rebundle_model::api::reservations::Withdrawal;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::runs::{
     BundleDetail, Cancelled, DryRun, FunctionRun, ListQuery, RunLogs, RunStatus, StatusQuery,
-    Submit,
 };
 use rebundle_model::api::tables::{
     Collected, DamagedFile, Import, ImportFlags, JobStatus, Publish, TableDetail, TableFiles,
-    TableSummary, Tip, Upload, UploadRequest, Verify,
+    TableSnapshot, TableSummary, Tip, Upload, UploadRequest, Verify,
 };
 use rebundle_model::api::undo::{Fate, Restored, Undone, fates_path};
 use rebundle_model::api::users::{NewUser, NewUserFlags, User, WebSession};
@@ -119,43 +118,6 @@ impl Client {
 
     pub fn connection(&self) -> &Connection {
         &self.connection
-    }
-
-    /// Starts a run, or attaches to it if it has this ID and body already.
-    ///
-    /// Its place in the order is reserved first, so however late it arrives, it overwrites no run
-    /// that is submitted after this has returned or been dropped.
-    ///
-    /// A refusal holds for the user's earlier submits under this ID too, which may be on their way.
-    pub async fn submit(&self, run: &RunId, submit: &Submit) -> Result<RunStatus> {
-        let reserve = Request::new(Method::POST, format!("reservations/{run}"), Effect::Reads);
-        let RunSeq(seq) = self.catalog(reserve).await?;
-        let send = || {
-            let path = format!("runs/{run}?seq={seq}");
-            self.scheduler(
-                Request::new(Method::PUT, path, Effect::Idempotent).json(submit).taking(READING),
-            )
-        };
-        let refusal = match send().await {
-            Err(Error::Refused(refusal)) => refusal,
-            outcome => return outcome,
-        };
-        let path = format!("reservations/{run}?seq={seq}&own=true");
-        match self.catalog(Request::new(Method::DELETE, path, Effect::Idempotent)).await {
-            Ok(Withdrawal { withdrawn: true }) => Err(refusal.into()),
-            // The ID has its run by now, which may be this one. Only a comparison can tell.
-            Ok(Withdrawal { withdrawn: false }) => match send().await {
-                Err(Error::Refused(busy)) if busy.kind == ProblemKind::Overloaded => {
-                    let cause = format!("run `{run}` exists, and may be this one: {busy}");
-                    Err(Error::Unknown { role: Role::Scheduler, cause })
-                }
-                outcome => outcome,
-            },
-            Err(error) => Err(Error::Unknown {
-                role: Role::Catalog,
-                cause: format!("the submit was refused ({refusal}), but not withdrawn: {error}"),
-            }),
-        }
     }
 
     pub async fn dry_run(&self, run: &FunctionRun) -> Result<DryRun> {
@@ -262,6 +224,11 @@ impl Client {
 
     pub async fn table_files(&self, table: &TableName) -> Result<TableFiles> {
         self.catalog(Request::get(format!("tables/{table}/files"))).await
+    }
+
+    /// With the blocks that this very version stands for.
+    pub async fn snapshot(&self, table: &TableName) -> Result<TableSnapshot> {
+        self.catalog(Request::get(format!("tables/{table}/snapshot"))).await
     }
 
     pub async fn pin(&self, table: &TableName) -> Result<TablePin> {

@@ -6,7 +6,7 @@ use rebundle_model::api::advice::{Freshness, RunAdvice};
 use rebundle_model::api::refresh::{
     RefreshRequest, RefreshStatus, Refreshed, StaleRange, WaitQuery,
 };
-use rebundle_model::{RunId, RunSeq, TableName};
+use rebundle_model::{RunId, TableName};
 use reqwest::Method;
 
 use crate::service::{Effect, Request};
@@ -26,15 +26,6 @@ impl Client {
 
     pub async fn advice(&self, run: &RunId) -> Result<RunAdvice> {
         self.scheduler(Request::get(format!("runs/{run}/advice"))).await
-    }
-
-    /// Starts a refresh, or attaches to it if it has this ID and body already.
-    pub async fn refresh(&self, id: &RunId, request: &RefreshRequest) -> Result<RefreshStatus> {
-        let reserve = Request::new(Method::POST, format!("reservations/{id}"), Effect::Reads);
-        let RunSeq(seq) = self.catalog(reserve).await?;
-        let put =
-            Request::new(Method::PUT, format!("refreshes/{id}?seq={seq}"), Effect::Idempotent);
-        self.scheduler(put.json(request).taking(SLOW)).await
     }
 
     pub async fn dry_refresh(&self, request: &RefreshRequest) -> Result<Refreshed> {

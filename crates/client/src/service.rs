@@ -62,6 +62,7 @@ pub(crate) struct Request {
     timeout: Duration,
     key: Option<Uuid>,
     outwaits_store: bool,
+    is_in_doubt: bool,
 }
 
 impl Request {
@@ -75,6 +76,7 @@ impl Request {
             timeout: Duration::from_secs(60),
             key,
             outwaits_store: false,
+            is_in_doubt: false,
         }
     }
 
@@ -89,6 +91,11 @@ impl Request {
     /// It is sent again for as long as the store fails the workers that check its files.
     pub fn outwaiting_the_store(self) -> Self {
         Self { outwaits_store: true, ..self }
+    }
+
+    /// An earlier request may have done what it asks, so a gateway's refusal settles nothing.
+    pub fn in_doubt(self) -> Self {
+        Self { is_in_doubt: true, ..self }
     }
 
     /// Allows the server this much more time for each try.
@@ -222,7 +229,7 @@ impl Service {
         let mut failing_since = None;
         let mut down_since = None;
         // A try has had no answer. It may have acted, or may yet.
-        let mut may_have_acted = false;
+        let mut may_have_acted = request.is_in_doubt;
         let mut pause = FIRST_PAUSE;
         loop {
             // A request that changes something goes only to a node that has just said it is active.

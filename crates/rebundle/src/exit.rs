@@ -4,7 +4,7 @@ use std::error::Error;
 use std::process::ExitCode;
 
 use console::style;
-use rebundle_model::{Problem, ProblemKind};
+use rebundle_model::{Problem, ProblemKind, RunId};
 use rebundle_node::Halt;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -46,6 +46,17 @@ impl Exit {
                 Self { hint: Some(format!("once the cluster answers, ask `{ask}`")), ..exit }
             }
             _ => exit,
+        }
+    }
+
+    /// Likewise, once the command has had an effect. Exit 2 or 3 would say that it has had none.
+    pub fn after_acceptance(error: rebundle_client::Error, id: &RunId, ask: &str) -> Self {
+        match error {
+            rebundle_client::Error::Refused(problem) => {
+                let message = format!("{id} was accepted, but cannot be followed: {problem}");
+                Self::new(Code::Unknown, message, format!("`{ask}` tells what has become of it"))
+            }
+            error => Self::asking(error, ask),
         }
     }
 

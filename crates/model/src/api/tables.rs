@@ -127,6 +127,13 @@ pub struct TableFiles {
     pub content: TableContent,
 }
 
+/// One version's files, and the blocks that they stand for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TableSnapshot {
+    pub files: TableFiles,
+    pub coverage: crate::Coverage,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum TableContent {

@@ -10,6 +10,7 @@ use rebundle_model::api::apply::{
     ApplyRequest, ApplyStatus, DryApply, DryModel, ModelState, ModelStatus,
 };
 use rebundle_model::api::runs::RunState;
+use rebundle_model::api::undo::MAX_FATES;
 use rebundle_model::plan::Dialect;
 use rebundle_model::{Problem, RunId, StageName, TableName};
 use rebundle_tables::Seed;
@@ -116,11 +117,35 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
         }
     };
     note(format_args!("Apply {id}: {}", counted(status.tables.len() as u64, "model")));
+    let failed = |error| Exit::after_acceptance(error, &id, &format!("rebundle wait {id}"));
+    if status.state == RunState::Done
+        && let Some(undone) = first_undone(&client, &status).await.map_err(failed)?
+    {
+        let message = format!("apply {id} has ended already, and since then {undone}");
+        let hint = "an ID is never run again; choose another `--id`, or leave it out";
+        return Err(Exit::new(Code::Failed, message, hint).into());
+    }
     if args.detach {
         return global.show(&status, |_| id.to_string());
     }
     let status = client.refresh_status(&id, 0).await.map_err(failed)?;
     refresh::to_the_end(global, client, status, &args.follow, ctrl_c).await
+}
+
+/// Says how one of its runs was undone.
+async fn first_undone(
+    client: &Client,
+    status: &ApplyStatus,
+) -> rebundle_client::Result<Option<String>> {
+    let runs = Vec::from_iter(status.tables.iter().flat_map(|it| it.runs.clone()));
+    for runs in runs.chunks(MAX_FATES) {
+        for (run, fate) in client.fates(runs).await? {
+            if let Some(undone) = fate.undone {
+                return Ok(Some(format!("its run `{run}` was undone: {}", undone.reason)));
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// They come first, since the models are checked against their columns. An unchanged one makes no new version.

@@ -116,8 +116,10 @@ pub(super) async fn follow(
                         tokio::time::sleep(RECONNECT_PAUSE).await;
                         continue;
                     }
-                    // Its owner has been revoked since, for instance.
-                    Err(Error::Refused(_)) => return Ok((status, Fate::default())),
+                    // Its owner has been revoked since, for instance. A gateway's refusal says nothing.
+                    Err(Error::Refused(it)) if it.kind != ProblemKind::Invalid => {
+                        return Ok((status, Fate::default()));
+                    }
                     Err(error) => Err(error),
                 }
             }

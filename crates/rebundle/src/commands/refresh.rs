@@ -1,6 +1,6 @@
 //! `stale` and `refresh`, and what `status`, `wait` and `cancel` do with a refresh's ID.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rebundle_client::{Client, Error};
 use rebundle_model::api::refresh::{
@@ -17,6 +17,9 @@ use super::submit::new_id;
 use crate::exit::{Code, Exit};
 use crate::global::Global;
 use crate::output::{self, counted, note, number};
+
+/// Between the tries of a run's own refresh, while that is refused for load.
+const CATCH_UP_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -109,18 +112,31 @@ pub async fn catch_up(
     let request =
         RefreshRequest { tables, allow_shrink: true, catch_up: true, ..Default::default() };
     let ask = format!("rebundle wait {run}");
-    let status = client.refresh(&id, &request).await.map_err(|it| Exit::asking(it, &ask))?;
+    let lacking = |cause: String| {
+        let message = format!(
+            "run {run} is done, but the newest blocks of `{table}` lack its function: {cause}"
+        );
+        Exit::new(Code::Failed, message, format!("mend that, and `rebundle refresh {table}`"))
+    };
+    let began = Instant::now();
+    let status = loop {
+        match client.refresh(&id, &request).await {
+            Err(Error::Refused(busy))
+                if Exit::from(&busy).code == Code::Overloaded
+                    && began.elapsed() < args.give_up_after =>
+            {
+                tokio::time::sleep(CATCH_UP_PAUSE).await;
+            }
+            Err(Error::Refused(problem)) => return Err(lacking(problem.message)),
+            status => break status.map_err(|it| Exit::asking(it, &ask))?,
+        }
+    };
     let status = follow(global, &mut client, status, (args, false)).await;
-    let status = status.map_err(|it| Exit::asking(it, &ask))?;
+    let status = status.map_err(|it| Exit::after_acceptance(it, run, &ask))?;
     let mut causes = status.progress.tables.iter().filter_map(|it| it.blocked_by.as_ref());
     // Anybody may wait for a run, and the refresh that made those bundles sees to them too.
     let is_a_watcher = causes.any(|it| it.kind == ProblemKind::Forbidden);
-    conclusion(&status).filter(|_| !is_a_watcher).map_or(Ok(()), |Exit { message, .. }| {
-        let message = format!(
-            "run {run} is done, but the newest blocks of `{table}` lack its function: {message}"
-        );
-        Err(Exit::new(Code::Failed, message, format!("mend that, and `rebundle refresh {table}`")))
-    })
+    conclusion(&status).filter(|_| !is_a_watcher).map_or(Ok(()), |it| Err(lacking(it.message)))
 }
 
 /// The refresh with this ID, if the `answer` about it was that no run has it.
@@ -170,8 +186,9 @@ pub async fn cancel(global: &Global, client: &Client, id: &RunId) -> anyhow::Res
             format!("{subject} {id} starts no more work, and ends once its commits are settled")
         }
     };
+    let failed = |error| Exit::after_acceptance(error, id, &format!("rebundle status {id}"));
     match status.is_apply {
-        true => global.show(&client.apply_status(id, 0).await?, |_| text),
+        true => global.show(&client.apply_status(id, 0).await.map_err(failed)?, |_| text),
         false => global.show(&status, |_| text),
     }
 }
@@ -212,7 +229,7 @@ async fn report(
         }
     };
     if status.is_apply {
-        let failed = |error| Exit::asking(error, &format!("rebundle status {id}"));
+        let failed = |error| Exit::after_acceptance(error, &id, &format!("rebundle wait {id}"));
         return apply::report(global, &client.apply_status(&id, 0).await.map_err(failed)?);
     }
     global.show(&status, |status| describe(&status.progress))?;

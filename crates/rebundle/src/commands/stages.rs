@@ -81,10 +81,14 @@ pub fn report(
             }
         });
     }
-    Err(match error.as_ref().filter(|_| *state == RunState::Failed) {
+    let exit = match error.as_ref().filter(|_| *state == RunState::Failed) {
         Some(refusal) => Exit::from(refusal),
         None => stopped(run, status),
-    })?
+    };
+    if global.json && exit.code == Code::Failed {
+        output::print_json(status)?;
+    }
+    Err(exit.into())
 }
 
 fn stopped(run: &RunId, status: &ApplyStatus) -> Exit {

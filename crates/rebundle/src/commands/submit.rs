@@ -366,7 +366,8 @@ async fn start(
     }
     status.advice.iter().for_each(note);
     let has_worked = status.state.has_ended() || status.counts.committed > 0;
-    if has_worked && let Some(undone) = client.undone(&id).await? {
+    let failed = |error| Exit::after_acceptance(error, &id, &ask);
+    if has_worked && let Some(undone) = client.undone(&id).await.map_err(failed)? {
         if !status.state.has_ended() && (undone.lost || undone.unfinished_undo.is_some()) {
             let hint = format!("`rebundle cancel {id}`, and submit it again under another `--id`");
             return Err(

@@ -78,8 +78,9 @@ mod web;
 mod whole_tables;
 mod workers;
 
+use rebundle_model::api::nodes::Role;
 use rebundle_model::api::tables::TableDetail;
-use rebundle_testkit::Cluster;
+use rebundle_testkit::{Cluster, Proxy};
 
 /// A cluster with a source `numbers` of this many bundles, and functions that multiply its `n`:
 /// `double.sql` and `triple.sql`.
@@ -92,6 +93,16 @@ fn add_numbers(cluster: Cluster, bundles: u64) -> Cluster {
     cluster.write("double.sql", "select block_number, n * 2 as n from numbers\n");
     cluster.write("triple.sql", "select block_number, n * 3 as n from numbers\n");
     cluster
+}
+
+/// In front of the only catalog, or else the only scheduler, for commands with `--cluster far.json`.
+fn gateway(cluster: &Cluster, role: Role) -> Proxy {
+    let mut far = cluster.connection();
+    let url = if role == Role::Catalog { &mut far.catalogs[0] } else { &mut far.schedulers[0] };
+    let gateway = cluster.block_on(Proxy::start(url["http://".len()..].parse().unwrap()));
+    *url = gateway.url();
+    cluster.write("far.json", serde_json::to_vec(&far).unwrap());
+    gateway
 }
 
 /// How often any bundle of a target has been swapped.

@@ -162,3 +162,16 @@ fn gc_collects_what_was_replaced_but_not_what_is_unresolved() {
     assert_eq!(cluster.status("held").bundles.unwrap()[0].job.generation, 0);
     assert_eq!(cluster.numbers("other"), numbers(0..3, |n| n * 2));
 }
+
+/// A second question could be answered from a later version, whose new blocks would pass for empty ones.
+#[test]
+fn an_export_names_its_files_by_the_blocks_that_came_with_them() {
+    let cluster = Cluster::start("");
+    crate::refresh::append(&cluster, "numbers", 0, 1500);
+    cluster.write("f.sql", "select * from numbers");
+    cluster.ok("run f.sql --into t");
+    let gateway = crate::gateway(&cluster, rebundle_model::api::nodes::Role::Catalog);
+    gateway.set(rebundle_testkit::Condition::Refuses(("GET ", "/coverage"), ("403 No", "No")));
+    cluster.ok("export t out --cluster far.json");
+    assert!(cluster.path("out/0000001000_to_0000001499_part000001.parquet").exists());
+}

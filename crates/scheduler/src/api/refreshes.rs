@@ -84,6 +84,8 @@ async fn refresh_status(
     Path(run): Path<RunId>,
     Query(WaitQuery { wait_ms, until_extended }): Query<WaitQuery>,
 ) -> ApiResult<RefreshStatus> {
+    // After a withdrawal, "no such refresh" must be final.
+    app.refreshes.until_decided(&run).await;
     let patience = Duration::from_millis(wait_ms).min(LONGEST_WAIT);
     let status = app.refreshes.status_once(&run, patience, |it| until_extended && it.is_extended());
     Ok(Json(unless_lost(&app, status.await?, &headers).await?))

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use rebundle_client::Client;
 use rebundle_columnar::{Input, prove, target_schema};
-use rebundle_model::api::tables::{TableContent, TableFiles};
+use rebundle_model::api::tables::{TableContent, TableSnapshot};
 use rebundle_model::job::DataFile;
 use rebundle_model::layout::UploadKey;
 use rebundle_model::schema::Columns;
@@ -45,7 +45,7 @@ pub async fn export(
     dir: &Path,
     progress: &dyn Progress,
 ) -> anyhow::Result<Exported> {
-    let mut version = client.table_files(table).await?;
+    let mut version = client.snapshot(table).await?;
     if dir.to_string_lossy().contains("://") {
         let problem = Problem::invalid(format!("cannot export to the address {}", dir.display()));
         return Err(problem.hint("name a local folder, and copy the files on from there").into());
@@ -60,9 +60,9 @@ pub async fn export(
         if !error.downcast_ref().is_some_and(damaged) {
             return Err(error);
         }
-        let newer = client.table_files(table).await?;
-        if newer.pin == version.pin {
-            let hint = match version.content {
+        let newer = client.snapshot(table).await?;
+        if newer.files.pin == version.files.pin {
+            let hint = match version.files.content {
                 TableContent::Target(_) => {
                     format!("`rebundle verify {table}` names every damaged bundle")
                 }
@@ -77,7 +77,7 @@ pub async fn export(
 
 async fn copy_version(
     client: &Client,
-    version: &TableFiles,
+    TableSnapshot { files: version, coverage }: &TableSnapshot,
     dir: &Path,
     is_new: bool,
     progress: &dyn Progress,
@@ -111,13 +111,9 @@ async fn copy_version(
     let with_rows: BlockSet = inputs.iter().map(|input| input.file.blocks).collect();
     let files = inputs.into_iter().map(|input| (input, records.next())).enumerate().collect();
 
-    let coverage = match &version.content {
-        TableContent::Imported(listing) => listing.coverage(),
-        TableContent::Target(_) => client.coverage(&version.pin.name).await?,
-    };
     let empty = coverage.known.difference(&with_rows.widened());
     let names = for_each_file("copying", files, progress, |(place, (input, record))| {
-        let blocks = match stands_for(input.file.blocks, &coverage, &empty) {
+        let blocks = match stands_for(input.file.blocks, coverage, &empty) {
             _ if version.pin.is_lookup() => String::new(),
             Some(BlockRange { start, end }) => format!("{start:010}_to_{:010}_", end - 1),
             None => format!("{:010}_", input.file.blocks.start),

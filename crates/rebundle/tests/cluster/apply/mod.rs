@@ -6,6 +6,7 @@ mod dbt;
 mod dbt_settings;
 mod decode;
 mod ends;
+mod exits;
 mod faults;
 mod http;
 mod order;

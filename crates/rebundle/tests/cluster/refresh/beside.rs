@@ -3,7 +3,7 @@
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::refresh::{RefreshStatus, StaleRange, TableState};
 use rebundle_model::api::runs::RunState;
-use rebundle_testkit::{Cluster, GATE, Gate, eventually};
+use rebundle_testkit::{Cluster, Condition, GATE, Gate, eventually};
 use rustix::process::Signal;
 
 use super::{DAILY, append, stale};
@@ -102,6 +102,33 @@ fn a_cancel_ends_no_other_refresh_and_the_work_stops_with_the_last() {
         }
         assert_eq!((status("first"), status("second").state), (first, RunState::Cancelled));
     }
+}
+
+#[test]
+fn refreshes_that_only_wait_for_a_rerun_leave_room_for_the_next() {
+    let (cluster, _gate) = with_a_rerun(2);
+    append(&cluster, "numbers", 2500, 2800);
+    // No two are the same request, so none hands over.
+    for times in 1..=101 {
+        cluster.ok(&format!("refresh {}", "a ".repeat(times)));
+    }
+    append(&cluster, "numbers", 2800, 3300);
+    assert_eq!(states(&cluster.json(DAILY)), [TableState::Extended; 2]);
+    assert_eq!(cluster.numbers("b"), rows(3300, 1, |_| 2));
+}
+
+#[test]
+fn a_run_that_is_done_does_not_exit_as_refused_when_its_own_refresh_is() {
+    let (cluster, gate) = with_a_rerun(2);
+    append(&cluster, "numbers", 2500, 2800);
+    cluster.ok(&format!("{DAILY} --id daily"));
+    cluster.ok("cancel daily");
+    let _open = gate.open();
+    let gateway = crate::gateway(&cluster, Role::Scheduler);
+    gateway.set(Condition::Refuses(("PUT ", "/refreshes/"), ("403 Forbidden", "No")));
+    cluster.run("wait fix --cluster far.json").exits(1).says("run fix is done, but");
+    cluster.ok("refresh a");
+    assert_eq!(cluster.numbers("a"), rows(2800, 0, |_| 3));
 }
 
 #[test]
