@@ -134,8 +134,8 @@ Of the seeds 2000003000 to 2000005999, three failed, and none with a wrong row.
 | Seed, less 2,000,000,000 | What happens | State |
 |---|---|---|
 | 3555 | The model took bundles that an import had never had for retracted, and so gave an update a claim to them | The model's. Corrected |
-| 3817 | A source has an undo, and then reads one import in only some bundles. A table that reads it whole is refused for fewer rows of that import | Among the known issues. To call such a fresh bundle moved could also free a source that was rolled back and filled again |
-| 5428 | An undo leaves bundles without a recipe, and an update changes their rows. The refresh is rightly blocked, but the judge knows such bundles by their rows | The judge's. Open |
+| 3817 | A source has an undo, and then reads one import in only some bundles. A table that reads it whole is refused for fewer rows of that import | [Fixed](bugs/rolled-back-source-blocks-a-total.md) |
+| 5428 | An undo leaves bundles without a recipe, and an update changes their rows. The refresh is rightly blocked, but the judge knows such bundles by their rows | The judge's. It now follows such rows through an update |
 
 The simulator's seeds 100 to 2099 with refreshes hold, under a judge that wants a rerun's function in each ceded bundle, and counts a served table's rounds itself.
 Its seed 7101212 with appends failed. A rerun cedes a bundle, an older run writes it, and a refresh then rightly gives it the rerun's function. The judge allowed that only straight after the ceding.

@@ -23,9 +23,10 @@ pub async fn declare(
     bearer: Bearer,
     Path(name): Path<TableName>,
     revision: Revision,
-    Json(request): Json<Declare>,
+    Json(mut request): Json<Declare>,
 ) -> ApiResult<Declarations> {
     caller.require_write(&name)?;
+    request.replaces_anothers = request.replaces.as_ref().is_some_and(|it| !caller.may_write(it));
     let seen = revision.require(&Collection::Tables.source())?;
     crate::upgrade::wait_for_name(&shared, &name).await?;
     crate::decimals::check_declaration(&shared, &caller, &name, &request.decimal).await?;

@@ -190,6 +190,10 @@ async fn check_against(
         let versions = Versions { table, old, new: &import, stamps: &stamps };
         (renewal, changed) =
             versions.renewal(shared, caller, (&mut retraction, named), changed).await?;
+        if flags.replace {
+            let forked = retraction.as_ref().map(|it| it.taken()).unwrap_or_default();
+            kept_rows::replace_lines(workers, &versions, &forked, &mut changed).await?;
+        }
     }
     let (version, change) = ((&import, &stamps), (in_new_files, flags));
     chains::refuse_discontinuity((shared, ledger), reader, source, version, change).await?;

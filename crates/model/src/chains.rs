@@ -219,8 +219,8 @@ pub struct MetTable {
 pub struct ChainCheck {
     pub forks: Vec<Fork>,
     pub clearance: Clearance,
-    /// There are further forks if its plan has some sources' rows meet.
-    pub may_join_forks: bool,
+    /// Its plan may have the rows of two forks meet, or take no rows from one of two chains.
+    pub needs_plan: bool,
 }
 
 /// What the check of a run's chains leaves for its open.
@@ -252,11 +252,18 @@ pub struct ChainChanges {
     pub is_allowed: bool,
     /// Those to which a known chain comes, from which one goes, or in which an update may overwrite one.
     pub bundles: BundleSet,
+    /// The imports that have only such chains, each with its own of those bundles. The option answers for no other.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub imports: BTreeMap<TableId, BundleSet>,
     /// The imports behind the rows that were judged.
     pub compared: BTreeSet<TableId>,
 }
 
 impl ChainChanges {
+    pub fn concern(&self, import: TableId, bundle: BundleId) -> bool {
+        self.imports.get(&import).is_some_and(|it| it.contains(bundle))
+    }
+
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }

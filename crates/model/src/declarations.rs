@@ -48,6 +48,9 @@ pub struct Declare {
     pub complete: bool,
     /// It is complete, and takes the place of the imports that have or had this name.
     pub replaces: Option<TableName>,
+    /// Its sender may not write that name, so only the tables that follow this import go by it.
+    #[serde(skip)]
+    pub replaces_anothers: bool,
     /// The columns that describe the extraction, and so may differ in a later version.
     pub stamps: Vec<String>,
     /// The ID of the chain that it is of, where its files give none.

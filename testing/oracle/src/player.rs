@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::drivers::{Driver, End, Outcome};
 use crate::judge::{Judge, Verdict};
-use crate::script::declarations::{Heeds, hints_in};
+use crate::script::declarations::{Heeds, hints_in, withheld_in};
 use crate::script::{RunNo, Step};
 
 /// Each try follows a new declaration, and no bundle has so many imports behind it.
@@ -40,7 +40,12 @@ impl<'a, 'chain> Player<'a, 'chain> {
             }
             // A refused bundle stays so, with its reason. Its hint asks for a new run.
             let is_answered = matches!(step, Step::Resume(_)) && number > 0;
-            if is_answered || !self.follow(&hints_in(&outcome.said), heeds)? {
+            let (mut hints, withheld) = (hints_in(&outcome.said), withheld_in(&outcome.said));
+            if !matches!(step, Step::Resume(_)) {
+                self.judge.check_counts(&hints, &withheld)?;
+            }
+            hints.extend(withheld.into_iter().map(|it| Step::Declare(it.0)));
+            if is_answered || !self.follow(&hints, heeds)? {
                 return Ok(());
             }
         }

@@ -50,6 +50,16 @@ fn an_update_claims_no_bundle_that_an_older_run_resumes_into_after_a_reorg_elsew
     play_all([FIRST_SEED_BESIDE_RERUNS + 3555].into_par_iter());
 }
 
+#[test]
+fn a_source_that_had_a_rollback_may_read_an_import_in_only_some_bundles() {
+    play_all([FIRST_SEED_BESIDE_RERUNS + 3817].into_par_iter());
+}
+
+#[test]
+fn an_update_gives_no_recipe_to_rows_that_have_lost_theirs() {
+    play_all([FIRST_SEED_BESIDE_RERUNS + 5428].into_par_iter());
+}
+
 /// Gives the count of each scene.
 fn play_all(seeds: impl ParallelIterator<Item = u64>) -> BTreeMap<&'static str, u64> {
     let all: Vec<_> = seeds.map(|seed| (seed, play(seed, Sabotaged(None)))).collect();

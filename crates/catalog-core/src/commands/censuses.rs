@@ -8,7 +8,7 @@ use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{BlockCounts, Census, Recount, RowCounts, Vouching};
-use rebundle_model::row_sums::Recorded;
+use rebundle_model::row_sums::{Recorded, Sameness};
 use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, Coverage, Problem, TableId};
 
 use crate::lineage::coverage;
@@ -43,7 +43,7 @@ impl NewCensus {
 }
 
 /// For the version that follows the `previous` one and has this `coverage`: the censuses that it
-/// changes, which get this `id`, and all of its stamps. They keep their sums for now.
+/// changes, which get this `id`, and all of its stamps. They keep their sums and lines for now.
 pub fn plan(
     records: &dyn Records,
     previous: Option<&Table>,
@@ -111,10 +111,11 @@ pub fn plan(
             });
             let narrow = narrow.difference(&vouching.whole);
             let sums = old.as_ref().and_then(|it| it.sums.clone());
-            let census =
-                Census { retractions, narrow, sums, ..census(bundle, rows, &vouching, known) };
+            let relabellings = old.as_ref().map_or(0, |it| it.relabellings);
+            let fresh = census(bundle, rows, &vouching, known);
+            let census = Census { retractions, relabellings, narrow, sums, ..fresh };
             if old.as_ref() != Some(&census) || rehashed.contains(bundle) {
-                changed.push(NewCensus { id, bundle, census, line: line.filter(|_| !replaces) });
+                changed.push(NewCensus { id, bundle, census, line });
             }
         }
     }
@@ -126,6 +127,17 @@ pub fn plan(
 /// For `bundles` whose new rows may have any values, whatever their counts and hashes.
 pub fn begin_lines(changed: &mut [NewCensus], bundles: &BundleSet) {
     changed.iter_mut().filter(|it| bundles.contains(it.bundle)).for_each(|it| it.line = None);
+}
+
+/// For a `--replace`. Only the bundles that are known to keep their rows keep their lines.
+pub fn replace_lines(changed: &mut [NewCensus], Sameness { same, relabelled }: &Sameness) {
+    for NewCensus { bundle, census, line, .. } in changed {
+        if relabelled.contains(*bundle) {
+            census.relabellings += 1;
+        } else if !same.contains(*bundle) {
+            *line = None;
+        }
+    }
 }
 
 /// What vouched for a bundle says nothing of the export that has given it other `rows` since.

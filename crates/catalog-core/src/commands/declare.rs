@@ -43,7 +43,7 @@ pub(crate) fn declare(
     after.complete |= request.complete || request.replaces.is_some();
     after.intact |= request.intact;
     if let Some(old) = &request.replaces {
-        after.replaces.extend(replaces::declare(txn, old, table.id)?);
+        after.replaces.extend(replaces::declare(txn, old, table.id, request.replaces_anothers)?);
     }
     for column in request.stamps.iter().chain(&request.decimal) {
         check_column(&table, columns, column)?;

@@ -12,6 +12,7 @@ use crate::lineage::run_input::RunInput;
 use crate::state::ancestry::unite;
 use crate::state::provenance::{Blend, Provenance};
 use crate::state::records::Table;
+use crate::state::summaries::every_bundle;
 
 /// Those of some bundles of a table, as in a [`Provenance`].
 #[derive(Default)]
@@ -53,6 +54,20 @@ pub(crate) fn record(
     Ok(())
 }
 
+/// The imports whose rows these `tables` have in some `bundles`. Others only give them values, or choose among them.
+pub(crate) fn givers<'a>(
+    tables: impl IntoIterator<Item = &'a Pinned<'a>>,
+    bundles: &BundleSet,
+) -> Result<BTreeSet<TableId>> {
+    let each = tables.into_iter().unique_by(|it| it.pin()).map(|it| Arms::of(it, bundles));
+    each.map_ok(|it| it.bases.into_keys().flatten()).flatten_ok().collect()
+}
+
+/// Those of a run. Without any, all its imports count as one arm.
+pub(crate) fn of(run: &Provenance) -> Vec<(BTreeSet<TableId>, BundleSet)> {
+    if run.bases.is_empty() { vec![(imports(run), every_bundle())] } else { run.bases.clone() }
+}
+
 impl Arms {
     /// It reads one record for each run that made these `bundles`.
     fn of(source: &Pinned, bundles: &BundleSet) -> Result<Self> {
@@ -67,9 +82,8 @@ impl Arms {
                 for [a, b] in imports.iter().array_combinations() {
                     unite(&mut all.blends, Blend { sides: vec![[*a].into(), [*b].into()] }, &made);
                 }
-                unite(&mut all.bases, imports, &made);
             }
-            for (group, its) in behind.bases {
+            for (group, its) in of(&behind) {
                 unite(&mut all.bases, group, &its.intersection(&made));
             }
             for (blend, its) in behind.blends {

@@ -1,7 +1,8 @@
 //! Whether one state of an import's bundle may lack rows of another.
 //!
 //! Counts tell only where one has all rows of the other, as an import's next version must. That makes a *line* of
-//! censuses. A `--replace` or a lake's rewrite begins a new one, a restore takes censuses out of theirs, and a retraction takes blocks.
+//! censuses. A `--replace` by other rows or a lake's rewrite begins a new one, a restore takes censuses out of theirs, and a
+//! retraction takes blocks. Labels that a `--replace` gave stand for the earlier ones, and never the other way round.
 
 use std::sync::LazyLock;
 
@@ -53,8 +54,16 @@ impl Counted {
 
     /// The blocks of its `bundle` in which the `other` may have a row that it lacks, but for reorgs.
     pub fn lacks(&self, bundle: BundleId, other: &Self) -> BlockSet {
-        let is_kin = self.line.is_some() && self.line == other.line;
+        let is_kin = self.line.is_some()
+            && self.line == other.line
+            && self.census.relabellings >= other.census.relabellings;
         if is_kin { &self.census } else { &NO_ROWS }.fewer_than(bundle, &other.census)
+    }
+
+    /// Likewise, where its fork is meant. Then only counts tell in the blocks that a reorg has changed since.
+    pub fn lacks_on_its_fork(&self, bundle: BundleId, other: &Self) -> BlockSet {
+        let fewer = self.census.fewer_than(bundle, &other.census);
+        self.lacks(bundle, other).difference(&self.changed).union(&fewer)
     }
 
     /// Those of its `bundle` in which the `present` state may have a row that it lacks.

@@ -6,7 +6,7 @@ use std::iter::zip;
 
 use itertools::{Itertools, izip};
 use rebundle_model::census::Census;
-use rebundle_model::{BlockSet, BundleSet, TableId};
+use rebundle_model::{BlockRange, BlockSet, BundleSet, TableId};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::lineage::counted::Counted;
@@ -18,6 +18,7 @@ use crate::lineage::sets::{pages, united};
 use crate::state::censuses::{Stamps, Trust};
 use crate::state::long_reads::long_read;
 use crate::state::provenance::{Imports, Provenance, State};
+use crate::state::records::Table;
 use crate::state::store::Typed;
 use crate::state::summaries::every_bundle;
 use crate::state::survey::{Lag, Survey};
@@ -33,20 +34,55 @@ pub fn of_sources(
     making: &Making,
     bundles: &BundleSet,
     missing: &BlockSet,
-) -> Result<Survey> {
-    let mut survey = Survey::default();
+    survey: &mut Survey,
+) -> Result<()> {
     for (&Source { id, is_whole }, &version) in &making.sources {
         let table = Pinned::load(records, (id, version))?;
         if table.table.is_import() {
             continue;
         }
         let read = if is_whole { every_bundle() } else { bundles.clone() };
-        let source = Derived { its: table.provenance(&read)?, table, read };
+        let source = Derived {
+            its: table.provenance(&read)?,
+            followed: followed::by_any(records, &[id])?,
+            table,
+            read,
+        };
         let missing = if is_whole { &BlockSet::default() } else { missing };
-        source.survey(Way::Own { is_whole }, missing, &mut survey)?;
-        source.survey(Way::Spanned, &BlockSet::default(), &mut survey)?;
+        source.survey(Way::Own { is_whole }, missing, survey)?;
+        source.survey(Way::Spanned, &BlockSet::default(), survey)?;
     }
-    Ok(survey)
+    Ok(())
+}
+
+/// For [`ShortExport::blocks`](crate::state::survey::ShortExport). Both imports count as they are now, but one that
+/// is gone as it was `read`. Blocks that the `new` one does not cover are gaps, whatever is declared.
+pub fn first_shortfall(
+    records: &dyn Records,
+    new: TableId,
+    (old, read): State,
+) -> Result<Option<BlockRange>> {
+    let Some(table) = load::whole_table(records, new)? else { return Ok(None) };
+    let (has, covered) =
+        (Stamps::load(records, new, table.version)?, coverage::of(records, &table)?.blocks);
+    let had = match load::whole_table(records, old)? {
+        Some(it) => Stamps::load(records, old, it.version)?,
+        None => read.clone(),
+    };
+    let bundles = has.bundles().intersection(&had.bundles());
+    let subject = ("shortfall", new, old, xxh3_128(format!("{has:?} {had:?}").as_bytes()));
+    long_read(records, 2 * bundles.len(), subject, move |records| {
+        for page in pages(&bundles, BUNDLES_PER_READ) {
+            let [own, its] = [(new, &has), (old, &had)].map(|it| censuses(records, it, &page));
+            let first = izip!(page.iter(), own?, its?).find_map(|(bundle, own, its)| {
+                own?.fewer_than(bundle, &its?).intersection(&covered).hull()
+            });
+            if first.is_some() {
+                return Ok(first);
+            }
+        }
+        Ok(None)
+    })
 }
 
 /// Those of the imports that are read `whole` whose files vouch for all of them. It skips the declared ones.
@@ -65,6 +101,8 @@ struct Derived<'a> {
     table: Pinned<'a>,
     its: Provenance,
     read: BundleSet,
+    /// The imports that a refresh of it would read.
+    followed: BTreeSet<TableId>,
 }
 
 /// How an import is behind a derived source.
@@ -81,12 +119,7 @@ impl Derived<'_> {
         let (records, is_whole) = (self.table.records, way != Way::Own { is_whole: false });
         let all = if way == Way::Spanned { &self.its.spanned } else { &self.its.kept };
         for (import, stamps) in all.states() {
-            let follows =
-                |id| followed::by_any(records, &[self.table.id()]).map(|it| it.contains(&id));
-            let replacer = match imports::replacer(records, import)? {
-                Some(it) if !follows(import)? => Some(it),
-                Some(_) | None => None,
-            };
+            let replacer = self.replacer(import)?;
             survey.replacers.extend(replacer.iter().map(|it| (import, it.id)));
             let lag = |bundles: BundleSet| Lag {
                 source: self.table.id(),
@@ -121,9 +154,10 @@ impl Derived<'_> {
                 // Counts show nothing of another import's rows.
                 false => [changed, BundleSet::default()],
             };
-            // Where it is fresh and has the rows of an import that it has nowhere beside this one, it has moved to that.
+            // Where it is fresh and was made from other imports, its function does without this one. One that was read
+            // whole shows that only if it is nowhere beside this one.
             let others = all.ids().into_iter().map(|it| all.bundles_of(it));
-            let moved = united(others.filter(|it| !it.intersects(&has)));
+            let moved = united(others.filter(|it| way != Way::Spanned || !it.intersects(&has)));
             let absent = absent.difference(&moved.difference(&stale));
             let bundles = amid.union(&beyond).union(&absent);
             let outdated = match is_whole && !amid.is_empty() {
@@ -135,12 +169,29 @@ impl Derived<'_> {
                 // A source that only ends early is common, and is seldom to blame.
                 let is_followed = match outdated.is_empty() {
                     true => now.retired.is_none(),
-                    false => follows(now.id)?,
+                    false => self.followed.contains(&now.id),
                 };
                 survey.lags.push(Lag { present, is_followed, outdated, ..lag(bundles) });
             }
         }
         Ok(())
+    }
+
+    /// Of an `import` that the table no longer follows. A declaration by a user who may not write that import holds
+    /// only for the tables that follow hers.
+    fn replacer(&self, import: TableId) -> Result<Option<Table>> {
+        let records = self.table.records;
+        if self.followed.contains(&import) {
+            return Ok(None);
+        } else if let Some(it) = imports::replacer(records, import)? {
+            return Ok(Some(it));
+        }
+        for &id in &self.followed {
+            if imports::replaced_by(records, id)?.contains(&import) {
+                return Ok(load::table_with_id(records, id)?.filter(|it| it.retired.is_none()));
+            }
+        }
+        Ok(None)
     }
 
     /// Those of an import's `bundles` of which the table has what a refresh would give it.

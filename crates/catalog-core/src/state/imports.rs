@@ -17,7 +17,7 @@ use crate::{Records, Result};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ColumnNames(pub BTreeSet<String>);
 
-/// The imports that were ever declared to replace one, oldest first. A restore may have undone that.
+/// The imports that were ever declared to replace one by a user who may write it, oldest first. A restore may have undone that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Replacers(Vec<TableId>);
 

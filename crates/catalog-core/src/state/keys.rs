@@ -433,6 +433,10 @@ pub fn remake(table: TableId, run: RunSeq) -> Key<Remake> {
     key(format!("remake/{table}/{:020}", run.0))
 }
 
+pub fn remakes_between(table: TableId, after: RunSeq, before: RunSeq) -> Keys<Remake> {
+    between(remake(table, RunSeq(after.0.saturating_add(1))), remake(table, before))
+}
+
 pub fn remakes(table: TableId) -> Keys<Remake> {
     under(&format!("remake/{table}"))
 }

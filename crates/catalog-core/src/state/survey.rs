@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rebundle_model::{BundleSet, TableId, TableName};
+use rebundle_model::{BlockRange, BundleSet, TableId, TableName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -20,6 +20,17 @@ pub struct Survey {
     /// From an import behind a derived source to the one that is declared to replace it, unless the source still reads it.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub replacers: BTreeMap<TableId, TableId>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub short_exports: Vec<ShortExport>,
+}
+
+/// An `import` that may be a second export `of` another, and has fewer rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ShortExport {
+    pub import: TableId,
+    pub of: TableId,
+    /// In the first bundle that has such blocks, from the first of them to the last.
+    pub blocks: BlockRange,
 }
 
 /// A derived `source` may give fewer rows of an `import` than that has.

@@ -113,7 +113,9 @@ impl Model {
             assert!(is_conflict || (undoes.is_some() && has_expired()), "{answer:?}");
         } else if is_conflict {
             panic!("{job} is {answer:?}");
-        } else if let Some(holder) = newer.or(holder.filter(|_| current == Some(maker))) {
+        } else if let Some(holder) =
+            newer.or(holder.filter(|it| current == Some(maker) && Some(*it) >= *undoes))
+        {
             assert_eq!(answer, superseded(&holder.to_string()));
         } else {
             assert_eq!(answer, committed(maker.map_or(0, rows_of)));

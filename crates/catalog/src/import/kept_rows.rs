@@ -12,7 +12,7 @@ use rebundle_model::chains::ChainsByBundle;
 use rebundle_model::connection::KeyPair;
 use rebundle_model::inspection::{Excerpt, Question};
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::row_sums::{BlockSums, FindRows, Missing, Recorded, SumRows, Summed};
+use rebundle_model::row_sums::{BlockSums, FindRows, Missing, Recorded, Sameness, SumRows, Summed};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, ProblemKind};
 use rebundle_sources::kept_rows::{self, Change, Readers, Reorg};
@@ -52,6 +52,31 @@ pub async fn refuse_losses(
     let (counts, recorded) = &stored::read(&workers.0.state, find).await?;
     let (name, reorg) = (&table.name, reorg.as_ref());
     Change { name, old, new, recorded, counts, reorg }.refuse_losses(&workers).await
+}
+
+/// For a `--replace`. Has workers find the `changed` bundles that keep their rows, but in the blocks that are `forked`.
+pub async fn replace_lines(
+    workers: Workers<'_>,
+    &Versions { table, old, new, .. }: &Versions<'_>,
+    forked: &BlockSet,
+    changed: &mut [NewCensus],
+) -> Result<()> {
+    let (source, bundles) = (table.clone(), changed.iter().map(|it| it.bundle).collect());
+    let find = move |records: &dyn Records| censuses::recorded(records, &source, &bundles);
+    let recorded = &stored::read(&workers.0.state, find).await?;
+    let counts = &censuses::next_counts(recorded, changed, &new.listing.covered);
+    let change = Change { name: &table.name, old, new, recorded, counts, reorg: None };
+    let found = match change.sameness(&workers, forked).await {
+        Ok(found) => found,
+        Err(outage @ Problem { kind: ProblemKind::Unavailable, .. }) => return Err(outage),
+        // The old files may be why it is replaced.
+        Err(problem) => {
+            tracing::warn!(%problem, "cannot compare an import's rows with those that it replaces");
+            Sameness::default()
+        }
+    };
+    censuses::replace_lines(changed, &found);
+    Ok(())
 }
 
 /// What the hashes show of a reorg `from` that block, if files go in the bundles `at_issue`.

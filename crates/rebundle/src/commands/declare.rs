@@ -45,7 +45,16 @@ pub struct Args {
 
 pub async fn run(global: &Global, args: Args) -> anyhow::Result<()> {
     let Args { import, complete, replaces, stamps, chain, keep_from, decimal, intact } = args;
-    let request = Declare { complete, replaces, stamps, chain, keep_from, decimal, intact };
+    let request = Declare {
+        complete,
+        replaces,
+        stamps,
+        chain,
+        keep_from,
+        decimal,
+        intact,
+        ..Declare::default()
+    };
     let client = global.client()?;
     let declared = (on_workers(&client, client.declare(&import, &request)).await)
         .map_err(|error| Exit::asking(error, &format!("rebundle table {import}")))?;

@@ -61,6 +61,11 @@ fn an_export_that_lacks_a_row_or_a_value_changes_nothing_until_it_is_declared() 
     for (at, export) in exports.iter().enumerate() {
         let (new, table) = (format!("new{at}"), format!("t{at}"));
         let (into, way_on) = (format!("--into {table}"), format!("declare {new} --replaces old"));
+        // Where a block has fewer rows, the declaration would be false.
+        let hint = match at {
+            0 | 1 | 6 => "with fewer rows, first in blocks 1500:1501".into(),
+            _ => format!("`rebundle {way_on}`"),
+        };
         run(&cluster, COPY, "old", &into).exits(0);
         import(&cluster, &new, export);
         let dry = run(&cluster, COPY, &new, &format!("{into} --dry-run")).exits(0).stdout;
@@ -69,14 +74,14 @@ fn an_export_that_lacks_a_row_or_a_value_changes_nothing_until_it_is_declared() 
             .exits(1)
             .says("Every old row must be kept")
             .says("would lose rows or values of block 1500")
-            .says(&format!("`rebundle {way_on}`"))
+            .says(&hint)
             .says("The run has changed nothing");
         run(&cluster, COPY, &new, &format!("--into next{at}")).exits(0);
         cluster
             .run(&format!("publish next{at} --as {table}"))
             .exits(2)
             .says("lacks rows or values of block 1500")
-            .says(&format!("`rebundle {way_on}`"));
+            .says(&hint);
         assert_eq!(rows(&cluster, &table), rows(&cluster, "old"), "{export}");
         cluster.ok(&way_on);
         run(&cluster, COPY, &new, &into).exits(0);

@@ -111,6 +111,22 @@ fn a_bundle_whose_old_file_is_lost_is_not_rolled_back_until_the_file_is_back() {
 }
 
 #[test]
+fn the_rollback_of_a_failed_rollback_calls_no_bundle_superseded() {
+    let cluster = Cluster::start("");
+    with_functions(&cluster);
+    cluster.ok("run first.sql --into t --id first");
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    cluster.block_on(store.delete(&file_of(&cluster, "first.1000.0"))).unwrap();
+    cluster.ok("run second.sql --into t --id second");
+    cluster.run("rollback second --id undo").exits(1);
+
+    cluster.ok("rollback undo --id again").says("3 committed");
+    cluster.ok("gc");
+    cluster.ok("verify t");
+    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n * 2));
+}
+
+#[test]
 fn after_a_restore_a_rollback_to_collected_files_fails_and_changes_nothing() {
     let cluster = forgetful();
     cluster.ok("run first.sql --into t");

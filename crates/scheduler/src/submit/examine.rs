@@ -322,7 +322,7 @@ impl Submitter {
             checked.flow = Some(pass.flow((&first, own_sources), &checked.columns, pins));
         }
         let guarded = async {
-            if chains.may_join_forks {
+            if chains.needs_plan {
                 let apart = Flow::apart(checked.flow.as_ref(), pins);
                 chains = self
                     .targets

@@ -9,6 +9,7 @@ mod local;
 mod overwritten;
 mod recording;
 mod refusal;
+mod sameness;
 mod search;
 mod sums;
 

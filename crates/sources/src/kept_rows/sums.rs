@@ -9,7 +9,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::FieldRef;
 use itertools::Itertools;
 use rebundle_columnar::Input;
-use rebundle_model::row_sums::{BlockSums, RowSums, SumRows, Summed};
+use rebundle_model::row_sums::{BlockSums, RowSums, SumRows, Summed, Values};
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::{BlockRange, BlockSet, BundleId, Problem};
 
@@ -31,10 +31,10 @@ pub async fn sum(
     let add = |input: Input| {
         let (access, question, total) = (access.clone(), question.clone(), total.clone());
         async move {
-            let sums = unless_unreadable(&access, &input, || of_file(&question, &input)).await?;
+            let found = unless_unreadable(&access, &input, || of_file(&question, &input)).await?;
             let mut total = total.lock().expect("no holder panics");
-            match sums {
-                Some(sums) => total.sums.add(&sums),
+            match found {
+                Some(found) => total.merge(found),
                 None => total.unread.push(input.file),
             }
             Ok(())
@@ -44,7 +44,7 @@ pub async fn sum(
     Ok(take(&mut total.lock().expect("no holder panics")))
 }
 
-async fn of_file(question: &SumRows, input: &Input) -> Result<BlockSums, Problem> {
+async fn of_file(question: &SumRows, input: &Input) -> Result<Summed, Problem> {
     let SumRows { excerpt, columns, apart, singly_from } = question;
     let mut summing = Summing::new(columns, &excerpt.block_column, apart)?;
     (summing.wanted, summing.singly_from) = (excerpt.blocks.clone(), *singly_from);
@@ -52,7 +52,9 @@ async fn of_file(question: &SumRows, input: &Input) -> Result<BlockSums, Problem
     read.retain(|it| it.name == excerpt.block_column || columns::find(columns, &it.name).is_some());
     let add = |batch: &RecordBatch, blocks: &[i64]| summing.add(batch, blocks);
     blocks::scan(input.clone(), read, &excerpt.block_column, excerpt.blocks.hull(), add).await?;
-    Ok(summing.finish())
+    let names = summing.fields.iter().map(|it| it.0.name().clone());
+    let values = zip(names, take(&mut summing.seen)).collect();
+    Ok(Summed { sums: summing.finish(), values, unread: Vec::new() })
 }
 
 /// Sums one file's rows, batch by batch.
@@ -63,6 +65,8 @@ pub(crate) struct Summing {
     singly_from: u64,
     /// That of the rows, and one for each field.
     found: BTreeMap<u64, (u64, Vec<u64>)>,
+    /// For each field.
+    seen: Vec<Values>,
 }
 
 impl Summing {
@@ -74,6 +78,7 @@ impl Summing {
         let schema = columns::schema(columns)?;
         let fields = schema.fields().iter().filter(|it| it.name() != block_column);
         Ok(Self {
+            seen: vec![Values::None; fields.clone().count()],
             fields: fields.map(|it| (it.clone(), apart.contains(it.name()))).collect(),
             wanted: BlockRange { start: 0, end: u64::MAX }.into(),
             singly_from: u64::MAX,
@@ -91,7 +96,7 @@ impl Summing {
     }
 
     pub fn add(&mut self, batch: &RecordBatch, blocks: &[i64]) -> Result<(), Problem> {
-        let Self { fields, wanted, singly_from, found } = self;
+        let Self { fields, wanted, singly_from, found, seen } = self;
         let values = fields.iter().map(|it| hashes::of_column(batch, &it.0));
         let values: Vec<_> = values.try_collect().map_err(|it| Problem::invalid(it.to_string()))?;
         let mut rows = vec![0; blocks.len()];
@@ -102,6 +107,7 @@ impl Summing {
             if !wanted.contains(block) {
                 continue;
             }
+            zip(&mut *seen, &values).for_each(|(seen, it)| seen.add(&it[run.clone()]));
             let rows = &mut rows[run.clone()];
             rows.iter_mut().for_each(|it| *it = mix(*it, block));
             let place =

@@ -1,6 +1,9 @@
 //! What users have declared, whether it is true, and whether a refusal's hint is of any use.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
+
+use itertools::Itertools;
 
 use super::names::Change;
 use super::{Judge, Verdict, Violation, ensure, refuse};
@@ -8,7 +11,7 @@ use crate::Scene;
 use crate::drivers::{End, Outcome};
 use crate::script::Step;
 use crate::script::chain::in_blocks;
-use crate::script::declarations::{Declaration, Heeds, Word};
+use crate::script::declarations::{Declaration, Heeds, Word, withheld_in};
 
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Declared {
@@ -72,6 +75,42 @@ impl Judge<'_> {
             || heeds == Heeds::Always && !matches!(hinted.word, Word::Stamps(_)))
     }
 
+    /// A refusal offers `--replaces` unless the new import has fewer rows than the old, and then names such blocks.
+    pub fn check_counts(
+        &self,
+        offered: &[Step],
+        withheld: &[(Declaration, Range<u32>)],
+    ) -> Verdict {
+        for step in offered {
+            if let Step::Declare(it) = step {
+                let block = self.short_blocks(it, false).and_then(|it| it.first().copied());
+                ensure!(block.is_none(), UselessHint, "the counts of {block:?} contradict `{it}`");
+            }
+        }
+        for (it, Range { start, end }) in withheld {
+            let is_so = |all: Vec<u32>| all.contains(start) && all.contains(&(end - 1));
+            let is_so = self.short_blocks(it, true).is_none_or(is_so);
+            ensure!(is_so, UselessHint, "the counts of {start}:{end} allow `{it}`");
+        }
+        Ok(())
+    }
+
+    /// Those in which the import has fewer rows than the one that it would replace, if only one has had that name.
+    /// Unless `any` counts, it has some rows there, so they are no gap.
+    fn short_blocks(
+        &self,
+        Declaration { import, word }: &Declaration,
+        any: bool,
+    ) -> Option<Vec<u32>> {
+        let Word::Replaces(old) = word else { return None };
+        let table = self.tables.iter().positions(|it| it.names.contains(old)).exactly_one().ok()?;
+        let [new, old] = [self.names.get(import)?, self.names.get(old).filter(|it| **it == table)?];
+        let [new, old] = [self.tables[*new].version.as_ref()?, self.tables[*old].version.as_ref()?];
+        let blocks = old.rows.iter().map(|it| it.block).dedup();
+        let blocks = blocks.filter(|it| new.block(*it).rows < old.block(*it).rows);
+        Some(blocks.filter(|it| any || new.block(*it).rows > 0).collect())
+    }
+
     pub fn is_news(&self, declaration: &Declaration) -> bool {
         self.effect(declaration).is_some_and(|(table, after)| self.tables[table].declared != after)
     }
@@ -97,9 +136,10 @@ impl Judge<'_> {
     }
 }
 
-/// Whether a refusal says what to declare, or which table between to make again.
+/// Whether a refusal says what to declare, which rows an export lacks, or which table between to make again.
 pub fn has_way_on(said: &str) -> bool {
     ["`rebundle declare ", "`rebundle refresh ", "` again from all of `", "make the sources again"]
         .iter()
         .any(|it| said.contains(it))
+        || !withheld_in(said).is_empty()
 }

@@ -196,7 +196,7 @@ impl Swap<'_> {
 
     /// The blocks in which counts fail to show that a `version` has all rows of an `other`.
     fn may_lack(&self, version: &Version, other: &Version) -> BTreeSet<u32> {
-        let [own, its] = [version, other].map(|it| self.present(version).line_of(it));
+        let [own, its] = [version, other].map(|it| self.present(version).line_of(it, self.bundle));
         let is_kin = std::ptr::eq(version, other) || own.is_some() && own == its;
         let has = |row| is_kin && self.rows(version).binary_search(row).is_ok();
         self.rows(other).iter().filter(|it| !has(it)).map(|it| it.block).collect()

@@ -32,6 +32,8 @@ pub struct Version {
     /// The one that it followed.
     before: Option<Rc<Self>>,
     is_replacement: bool,
+    /// The first block that it has retracted.
+    from_block: Option<u32>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -136,6 +138,7 @@ impl Version {
             blocks,
             before: before.clone(),
             is_replacement: matches!(import.mode, Mode::Replace | Mode::Retract),
+            from_block: import.retracts_from(),
         };
         version.mark_silences();
         if let Some(previous) = previous.filter(|_| import.mode == Mode::Replace) {
@@ -187,12 +190,24 @@ impl Version {
             .any(|it| it.rows == 0 && (it.is_vouched || it.was_vouched || it.is_named))
     }
 
-    /// The last `--replace` before `version`, or else the first import. None if a restore has undone that version, or
-    /// it is of another source.
-    pub fn line_of(&self, version: &Self) -> Option<*const Self> {
+    /// The last `--replace` that changed a `bundle` before `version`, or else the first import. None if a restore has
+    /// undone that version, or it is of another source.
+    pub fn line_of(&self, version: &Self, bundle: usize) -> Option<*const Self> {
         let all = successors(Some(self), |it| it.before.as_deref());
         let mut earlier = all.skip_while(|it| !std::ptr::eq(*it, version));
-        earlier.find(|it| it.is_replacement || it.before.is_none()).map(std::ptr::from_ref)
+        earlier.find(|it| it.begins_line(blocks_of(bundle..bundle + 1))).map(std::ptr::from_ref)
+    }
+
+    fn begins_line(&self, blocks: Range<u32>) -> bool {
+        let stamped = |it: &Self| {
+            let each = it.files.iter().flat_map(|it| it.rows.iter().map(|row| (*row, it.load)));
+            each.filter(|it| blocks.contains(&it.0.block)).sorted().collect_vec()
+        };
+        let is_changed = |before| match self.from_block {
+            Some(from) => from < blocks.end,
+            None => stamped(self) != stamped(before),
+        };
+        self.before.as_deref().is_none_or(|it| self.is_replacement && is_changed(it))
     }
 
     /// Whether it lacks a row that a `--replace` has taken.

@@ -127,7 +127,7 @@ impl Game<'_> {
             outcome.end == End::Done || !matches!(step, Step::Import(_)),
             "a sound import was refused"
         );
-        let before = self.tables.clone();
+        let (before, unclaimed) = (self.tables.clone(), self.unclaimed_beneath(step));
         self.note_held();
         self.model.take(step, &outcome);
         self.tables = self.product.read();
@@ -145,7 +145,24 @@ impl Game<'_> {
                 }
             }
         }
+        for (name, bundle, runs) in
+            unclaimed.into_iter().filter(|it| outcome.committed.contains(&it.1))
+        {
+            let making = (self.rows(name, bundle), runs);
+            self.makings.entry((self.model.names[&name], bundle)).or_default().push(making);
+        }
         self.check_stale();
+    }
+
+    /// The bundles of an update's table that have lost their claim, each with the runs behind the rows that it would
+    /// give them. It gives them no recipe either.
+    fn unclaimed_beneath(&self, step: &Step) -> Vec<(Name, usize, Vec<String>)> {
+        let Step::Run { id, function, into, .. } = step else { return Vec::new() };
+        let is_update = function.sources.contains(into) && self.model.names.contains_key(into);
+        let each = (0..BUNDLES).filter(|_| is_update).filter_map(|bundle| {
+            Some((*into, bundle, [self.lost_claim(*into, bundle)?, &[id.to_string()]].concat()))
+        });
+        each.collect()
     }
 
     fn note_import(&mut self, step: &Step) {
@@ -192,14 +209,13 @@ impl Game<'_> {
         }
     }
 
-    /// Whether a bundle has rows without a recipe, though nobody has undone a run behind them.
-    fn has_lost_its_claim(&self, name: Name, bundle: usize) -> bool {
-        let mut makings =
-            self.makings.get(&(self.model.names[&name], bundle)).into_iter().flatten();
-        self.model.runs_of_recipe(name, bundle).is_empty()
-            && makings.any(|(rows, runs)| {
-                *rows == self.rows(name, bundle) && runs.iter().all(|it| self.model.stands(it))
-            })
+    /// The runs behind a bundle's rows, if it has no recipe though nobody has undone any of them.
+    fn lost_claim(&self, name: Name, bundle: usize) -> Option<&[String]> {
+        let mut makings = self.makings.get(&(self.model.names[&name], bundle))?.iter();
+        let (_, runs) = makings.find(|(rows, runs)| {
+            *rows == self.rows(name, bundle) && runs.iter().all(|it| self.model.stands(it))
+        })?;
+        self.model.runs_of_recipe(name, bundle).is_empty().then_some(runs)
     }
 
     fn check_stale(&mut self) {
@@ -396,7 +412,7 @@ impl Game<'_> {
                     "is unknown",
                     has_rival
                         || is_cut_off
-                        || named_bundles(cause).any(|it| self.has_lost_its_claim(table, it)),
+                        || named_bundles(cause).any(|it| self.lost_claim(table, it).is_some()),
                 ),
                 ("has yet to write", has_rival && self.model.has_stopped_run()),
                 ("half rewritten", self.model.has_stopped_run()),

@@ -138,15 +138,16 @@ fn any_other_replacement_keeps_every_row() {
             .with(|it| it.mode = Mode::Plain)
     };
     let second = || Failed("`rebundle declare logs2 --replaces logs`");
-    let namesake = || Failed("`rebundle declare logs --replaces logs`");
+    let fewer = || Failed("`logs2` may be a second export of `logs`, with fewer rows");
+    let namesake = || Failed("`logs` may be a second export of an earlier `logs`, with fewer rows");
     check(vec![
         ("an equal export", copied().import(Logs2, Ranges, None).run(Copy, &[Logs2], T), Done),
         ("a new arm", copied().run(Union, &[Logs, Txs], T), Done),
-        ("a short export", short().run(Copy, &[Logs2], T), second()),
+        ("a short export", short().run(Copy, &[Logs2], T), fewer()),
         (
             "that is declared complete",
             short().declare(Logs2, Word::Complete).run(Copy, &[Logs2], T),
-            second(),
+            fewer(),
         ),
         (
             "that is declared to be the old one",
@@ -180,7 +181,7 @@ fn any_other_replacement_keeps_every_row() {
                 .import(Logs2, SHARDS, Some(LostFile(0)))
                 .run(Copy, &[Logs2], S)
                 .run(Copy, &[S], T),
-            second(),
+            fewer(),
         ),
         (
             "a table below a move takes a fix",
@@ -211,7 +212,7 @@ fn any_other_replacement_keeps_every_row() {
         (
             "a publish from a short export",
             short().run(Copy, &[Logs2], S).publish(S, T, false),
-            Refused("`rebundle declare logs2 --replaces logs`"),
+            Refused("`logs2` may be a second export of `logs`, with fewer rows"),
         ),
         ("with --allow-shrink", short().run(Copy, &[Logs2], S).publish(S, T, true), Done),
         (

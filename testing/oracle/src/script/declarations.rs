@@ -1,6 +1,7 @@
 //! What users say of an import, by themselves or because a refusal has told them to.
 
 use std::fmt;
+use std::ops::Range;
 
 use itertools::Itertools;
 
@@ -22,7 +23,8 @@ pub enum Word {
     KeepFrom(u32),
 }
 
-/// When a user types the declarations that a refusal prints, and tries again.
+/// When a user types the declarations that a refusal prints, and tries again. A heedless one also types those that
+/// it has [withheld](withheld_in).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Heeds {
     Never,
@@ -43,6 +45,20 @@ pub fn hints_in(message: &str) -> Vec<Step> {
         _ => None,
     };
     commands.unique().filter_map(step).collect()
+}
+
+/// The declarations that a message does not offer, since the new export has fewer rows in the blocks that it names.
+pub fn withheld_in(message: &str) -> Vec<(Declaration, Range<u32>)> {
+    let each = message.split(", with fewer rows, first in blocks ").tuple_windows();
+    let parse = |(before, after): (&str, &str)| {
+        let (old, _, new) = before.rsplit('`').skip(1).next_tuple()?;
+        let (start, end) = after.split(|it: char| !it.is_ascii_digit()).next_tuple()?;
+        Some((
+            Declaration::parse(&format!("{new} --replaces {old}"))?,
+            start.parse().ok()?..end.parse().ok()?,
+        ))
+    };
+    each.map(|it| parse(it).unwrap_or_else(|| panic!("no export is named in {message}"))).collect()
 }
 
 impl Declaration {

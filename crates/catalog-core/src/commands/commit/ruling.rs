@@ -205,12 +205,15 @@ impl CommitTxn<'_, '_> {
                     None => Ruling::Swap { held, content, comparison },
                 })
             }
-            (Manifest::Restore, Some((subject, _))) => {
+            (Manifest::Restore, Some((subject, seq))) => {
                 let now = held.as_ref().and_then(|held| held.content.as_ref());
                 let history = self.histories[&run.opened.table].seen_by(run.opened.seq);
+                // The undo that it undoes has left the bundle alone, and so has every run since.
+                let is_untouched = history.get(*seq).recipe().is_none()
+                    && held.as_ref().is_some_and(|it| it.seq < *seq);
                 Ok(match undo::due(self.txn, &history, job.bundle)? {
                     Err(obstacle) => Ruling::Refuse(obstacle.outcome()),
-                    Ok(content) if content.as_ref() == now => {
+                    Ok(content) if content.as_ref() == now && !is_untouched => {
                         let by = held.map_or(subject.clone(), |held| held.job.run);
                         Ruling::Refuse(Outcome::Superseded { by })
                     }

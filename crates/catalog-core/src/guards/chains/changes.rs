@@ -1,4 +1,4 @@
-//! Where a known chain would come to a table's rows, or be left out of them.
+//! Where a known chain would come to a table's rows, be left out of them, or no longer give any.
 //!
 //! So it is where an update reads only some of its table's chains. Either takes two chains which are known to differ. An import that shows no chain is neither.
 
@@ -6,14 +6,16 @@ use std::collections::BTreeSet;
 
 use itertools::{Itertools, iproduct};
 use rebundle_model::chains::ChainChanges;
-use rebundle_model::{BundleSet, Problem, TableName, list_ranges};
+use rebundle_model::{BundleSet, Problem, TableId, TableName, list_ranges};
 
 use super::input::Input;
 use super::{Check, Kinship, Source};
 use crate::Result;
+use crate::lineage::bases;
 use crate::lineage::making::{self, Made, Making};
 use crate::lineage::pinned::Pinned;
-use crate::lineage::sets::try_united;
+use crate::lineage::sets::united;
+use crate::state::ancestry::unite;
 use crate::state::provenance::Provenance;
 use crate::state::summaries::every_bundle;
 use crate::state::{imports, load};
@@ -42,6 +44,12 @@ impl Behind {
         own.chain(whole).collect()
     }
 
+    /// Those of these `givers`. They count in every bundle, also where they are quiet or have ended.
+    fn giving(all: &[Self], givers: &BTreeSet<TableId>) -> Vec<Self> {
+        let own = all.iter().filter(|it| givers.contains(&it.input.import));
+        own.map(|it| Self { read: every_bundle(), ..it.clone() }).collect()
+    }
+
     fn of<'s>(read: impl IntoIterator<Item = &'s Source<'s>>) -> Vec<Self> {
         let (own, whole): (Vec<_>, Vec<_>) = read.into_iter().map(|it| it.gives().into()).unzip();
         Self::all([own.concat(), whole.concat()])
@@ -50,11 +58,12 @@ impl Behind {
 
 impl Check<'_> {
     /// If rows that are made from what is `read` were to replace some `bundles` of
-    /// the `target`. To leave a chain out is refused, with that hint, unless it `is_allowed`.
+    /// the `target`. To leave a chain out is refused, with that hint, unless it `is_allowed`. The `givers` are the
+    /// imports whose rows the new ones are, as far as that is known.
     pub(super) fn changes(
         &self,
         (target, bundles): (&Pinned, &BundleSet),
-        read: &[Source],
+        (read, givers): (&[Source], &BTreeSet<TableId>),
         (is_allowed, hint): (bool, &str),
     ) -> Result<ChainChanges> {
         let new = Behind::of(read);
@@ -80,13 +89,11 @@ impl Check<'_> {
             for it in &new {
                 came.extend(self.alone(it, &old, &both, &own)?);
             }
-            let overwritten = self.beside_an_update((target, &own), &old, read)?;
-            changes.bundles = changes.bundles.union(&overwritten);
-            if gone.is_empty() && came.is_empty() {
-                continue;
-            }
+            let mut changed = self.beside_an_update((target, &own), &old, read)?;
+            let flipped = self.flipped((&held, &own), &old, &Behind::giving(&new, givers))?;
+            let is_kept = gone.is_empty() && came.is_empty() && (is_allowed || flipped.is_empty());
             // What the table's own sources have changed has been judged there.
-            for made in Made::by(self.records, &run)? {
+            for made in if is_kept { Vec::new() } else { Made::by(self.records, &run)? } {
                 let (own, sources) =
                     (own.intersection(&made.bundles), made.sources_now(self.records, target.id())?);
                 let now = match &sources {
@@ -96,7 +103,7 @@ impl Check<'_> {
                 let now = self.behind(&target.name, &now, &own)?;
                 for Alone { behind, bundles, .. } in &came {
                     let bundles = self.lacking(behind, &now, bundles.intersection(&own))?;
-                    changes.bundles = changes.bundles.union(&bundles);
+                    changed.push((*behind, bundles));
                 }
                 for it @ Alone { behind, bundles, .. } in &gone {
                     let mut bundles = bundles.intersection(&own);
@@ -107,24 +114,73 @@ impl Check<'_> {
                     if !bundles.is_empty() && !is_allowed {
                         return Err(it.refusal(target, &bundles).hint(hint));
                     }
-                    changes.bundles = changes.bundles.union(&bundles);
+                    changed.push((behind, bundles));
                 }
+                for it in flipped.iter().filter(|it| !is_allowed && it.bundles.intersects(&own)) {
+                    let tables =
+                        sources.iter().flatten().map(|it| load::whole_table(self.records, it.id));
+                    let tables = tables.flatten_ok().map_ok(|it| Pinned::now(self.records, &it));
+                    let givers = bases::givers(&tables.collect::<Result<Vec<_>>>()?, &own)?;
+                    let lacking =
+                        self.lacking(it.behind, &Behind::giving(&now, &givers), own.clone())?;
+                    if sources.is_none() || lacking.is_empty() {
+                        return Err(it.refusal(target, &it.bundles.intersection(&own)).hint(hint));
+                    }
+                }
+            }
+            for (it, bundles) in changed.iter().filter(|it| !it.1.is_empty()) {
+                changes.bundles = changes.bundles.union(bundles);
+                let staying = both
+                    .iter()
+                    .filter(|other| other.input.import == it.input.import)
+                    .map(|other| {
+                        let its = changed.iter().filter(|it| it.0.input.is(&other.input));
+                        other.with_rows.difference(&united(its.map(|it| it.1.clone())))
+                    });
+                unite(&mut changes.imports, it.input.import, &bundles.difference(&united(staying)));
             }
         }
         Ok(changes)
     }
 
-    /// Those of `bundles` in which an update of the `target` reads rows of only some of its `old` chains. Chains
+    pub(super) fn has_two_chains(&self, read: &[Source]) -> Result<bool> {
+        let all = Behind::of(read);
+        let each = all.iter().skip(1).map(|it| self.kinship_of([&all[0].input, &it.input]));
+        each.process_results(|mut all| all.any(|it| matches!(it, Kinship::TwoChains(_))))
+    }
+
+    /// The arms of the `held` rows of which no chain is `giving` rows any more, while another is.
+    fn flipped<'b>(
+        &self,
+        (held, bundles): (&Provenance, &BundleSet),
+        old: &'b [Behind],
+        giving: &[Behind],
+    ) -> Result<Vec<Alone<'b>>> {
+        let mut found = Vec::new();
+        for (arm, its) in bases::of(held) {
+            let (own, its) =
+                (old.iter().filter(|it| arm.contains(&it.input.import)), its.intersection(bundles));
+            let each: Option<Vec<_>> = own
+                .map(|it| self.alone(it, giving, giving, &its))
+                .try_collect::<_, Vec<_>, _>()?
+                .into_iter()
+                .collect();
+            found.extend(each.into_iter().flatten().next());
+        }
+        Ok(found)
+    }
+
+    /// Each of the `old` chains, with the `bundles` in which an update of the `target` reads only others. Chains
     /// share block numbers and indexes, so an upsert that was written for one takes the others' rows.
-    fn beside_an_update(
+    fn beside_an_update<'b>(
         &self,
         (target, bundles): (&Pinned, &BundleSet),
-        old: &[Behind],
+        old: &'b [Behind],
         read: &[Source],
-    ) -> Result<BundleSet> {
+    ) -> Result<Vec<(&'b Behind, BundleSet)>> {
         let each = old.iter().map(|it| self.alone(it, &[], old, bundles));
         if !each.process_results(|mut it| it.any(|it| it.is_some()))? {
-            return Ok(BundleSet::default());
+            return Ok(Vec::new());
         }
         let (own, others): (Vec<_>, Vec<_>) =
             read.iter().partition(|it| !it.is_whole && it.table.id() == target.id());
@@ -145,7 +201,7 @@ impl Check<'_> {
             }
         }
         let each = iproduct!(&updates, old).map(|(read, it)| self.alone(it, read, read, bundles));
-        try_united(each.flatten_ok().map_ok(|it| it.bundles))
+        each.flatten_ok().map_ok(|it| (it.behind, it.bundles)).collect()
     }
 
     fn behind(&self, of: &TableName, run: &Provenance, within: &BundleSet) -> Result<Vec<Behind>> {

@@ -34,6 +34,7 @@ use self::input::Input;
 pub(crate) use self::occupants::refuse_if_outdated;
 pub(crate) use self::retracted::Orphans;
 pub use self::seams::refuse_to_follow_orphans;
+use crate::lineage::bases;
 use crate::lineage::pinned::Pinned;
 use crate::state::provenance::{Imports, Provenance};
 use crate::state::records::Table;
@@ -98,7 +99,7 @@ impl<'a> Check<'a> {
     }
 
     pub fn submit(&self, question: &ChainQuestion, target: Option<&Table>) -> Result<ChainCheck> {
-        let ChainQuestion { reads: Reads { sources, bundles }, whole, apart, .. } = question;
+        let ChainQuestion { reads: Reads { sources, bundles }, whole, apart, flow, .. } = question;
         let (is_allowed, mut clearance) = (question.allow_other_chain, Clearance::default());
         clearance.changes.is_allowed = is_allowed;
         let [sources, whole] =
@@ -117,13 +118,16 @@ impl<'a> Check<'a> {
         let mut forks = self.forks(read.iter().filter(|it| !it.is_whole), bundles, is_allowed)?;
         let of_joins =
             if is_allowed { Vec::new() } else { self.forks_of_joins(question, &read, target)? };
-        let may_join_forks = !of_joins.is_empty();
+        let mut needs_plan = !of_joins.is_empty();
         forks.extend(of_joins.into_iter().filter(|_| apart.is_some()));
         if let Some(target) = &target.map(|it| Pinned::now(self.records, it)) {
             let hint = "write each chain `--into` a table of its own, or pass `--allow-other-chain` if \
                         those rows are meant to be replaced";
-            clearance.changes =
-                self.changes((target, &target.scope(bundles)), &read, (is_allowed, hint))?;
+            needs_plan |= !is_allowed && self.has_two_chains(&read)?;
+            let arms = flow.iter().flat_map(|it| it.bases.iter().flatten());
+            let givers = bases::givers(arms.map(|at| &read[*at].table), bundles)?;
+            let scope = (target, &target.scope(bundles));
+            clearance.changes = self.changes(scope, (&read, &givers), (is_allowed, hint))?;
             if !is_allowed {
                 let gaps =
                     BundleSet::covering(forks.iter().flat_map(|it| it.blocks.ranges()).copied());
@@ -141,7 +145,7 @@ impl<'a> Check<'a> {
                 }
             }
         }
-        Ok(ChainCheck { forks, clearance, may_join_forks })
+        Ok(ChainCheck { forks, clearance, needs_plan })
     }
 
     /// Any bundle may need any row of a table that is read whole, so a fork in any block is a refusal, and no gap.
@@ -204,7 +208,8 @@ impl<'a> Check<'a> {
         let (read, all) = ([Source::of(new, false)?], &every_bundle());
         let hint = "publish it `--as` another name, or pass `--allow-other-chain` if those rows are \
                     meant to be replaced";
-        let changes = self.changes((&old, all), &read, (is_allowed, hint))?;
+        let givers = bases::givers([&read[0].table], all)?;
+        let changes = self.changes((&old, all), (&read, &givers), (is_allowed, hint))?;
         if !is_allowed {
             self.refuse_earlier_forks(&old, &read, [all, all])?;
             self.refuse_retracted(&old, &read[0], all, true)?;

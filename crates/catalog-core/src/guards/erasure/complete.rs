@@ -62,11 +62,11 @@ impl Replacement {
         let whole = behind.spanned.ids().into_iter();
         let whole =
             whole.filter(|it| !self.is_declared(*it) && !behind.survey.vouched.contains(it));
-        let (unvouched, mut found) =
-            (own.chain(whole).map(|it| &self.imports[&it]), Reasons::default());
-        found.unvouched.extend(unvouched.map(|it| (it.standing, it.name.clone())));
+        let (counts, mut found) =
+            (|it: &TableId| !behind.chains.concern(*it, bundle), Reasons::default());
+        own.chain(whole).filter(counts).for_each(|it| found.add_unvouched(&self.imports[&it]));
         let lags = behind.survey.lags.iter().filter(|it| it.outdated.contains(bundle));
-        found.outdated.extend(lags.map(|it| self.remedy(it)));
+        found.outdated.extend(lags.filter(|it| counts(&it.import)).map(|it| self.remedy(it)));
         found
     }
 

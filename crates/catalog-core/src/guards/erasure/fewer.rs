@@ -91,7 +91,7 @@ impl Replacement {
             if has_its_place && is_as_before { BlockSet::intersection } else { BlockSet::union };
         // The guard of forks answers for other values after a reorg, and so does the option that lifts it.
         let lacks = match self.new.behind.chains.is_allowed {
-            true => |own: &Counted, at, its: &Counted| own.census.fewer_than(at, &its.census),
+            true => Counted::lacks_on_its_fork,
             false => Counted::lacks,
         };
         let each = states.clone().map(|it| compared(*it, lacks));

@@ -1,10 +1,10 @@
 //! Says why new rows do not replace the old freely, and which commands would let them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use rebundle_model::inspection::Unproven;
-use rebundle_model::{BundleId, BundleSet, Problem, TableName, list_ranges};
+use rebundle_model::{BlockRange, BundleId, BundleSet, Problem, TableName, list_ranges};
 
 use super::fewer::Fewer;
 use super::import::{Import, Standing};
@@ -16,10 +16,12 @@ use crate::state::provenance::Provenance;
 /// Those of any number of bundles.
 #[derive(Default)]
 pub struct Reasons {
-    pub unvouched: BTreeSet<(Standing, TableName)>,
+    unvouched: BTreeSet<(Standing, TableName)>,
+    /// Those of them that may lack blocks, with the longest ranges.
+    unsure: BTreeMap<TableName, String>,
     pub outdated: BTreeSet<Remedy>,
-    /// Each with the import that goes.
-    second_exports: BTreeSet<[TableName; 2]>,
+    /// Each with the import that goes, and any blocks in which it has fewer rows than that.
+    second_exports: BTreeMap<[TableName; 2], Option<BlockRange>>,
     pub changes_chains: bool,
     /// The target, if it has yet to take a reorg.
     forked: Option<TableName>,
@@ -58,9 +60,18 @@ impl Reasons {
             && !self.changes_chains
     }
 
-    pub fn add_second_export(&mut self, new: &Import, old: &Import) {
+    pub fn add_unvouched(&mut self, import: &Import) {
+        self.unvouched.insert((import.standing, import.name.clone()));
+        self.unsure.extend(import.unsure.iter().map(|it| (import.name.clone(), it.clone())));
+    }
+
+    pub fn add_second_export(&mut self, new: &Import, old: &Import, short: Option<BlockRange>) {
         match new.standing {
-            Standing::Named => _ = self.second_exports.insert([new, old].map(|it| it.name.clone())),
+            Standing::Named => {
+                let known =
+                    self.second_exports.entry([new, old].map(|it| it.name.clone())).or_default();
+                *known = known.or(short);
+            }
             Standing::Displaced | Standing::Dropped | Standing::Gone => {
                 self.unvouched.insert((Standing::Gone, new.name.clone()));
             }
@@ -78,19 +89,13 @@ impl Reasons {
 
     pub fn absorb(&mut self, mut other: Self) {
         self.unvouched.append(&mut other.unvouched);
+        self.unsure.append(&mut other.unsure);
         self.outdated.append(&mut other.outdated);
         self.second_exports.append(&mut other.second_exports);
         self.changes_chains |= other.changes_chains;
     }
 
     pub fn unproven(&self) -> Unproven {
-        // That option frees the bundle, so the other reasons would only distract.
-        if self.changes_chains {
-            return Unproven {
-                cause: "one chain's rows may give way to those of another chain".into(),
-                way_on: "if that is meant, pass `--allow-other-chain`".into(),
-            };
-        }
         if let Some(import) = &self.outgrown {
             return Unproven {
                 cause: format!("`{import}` has changed since this run read it"),
@@ -99,14 +104,27 @@ impl Reasons {
             };
         }
         let (mut causes, mut commands, mut steps) = (Vec::new(), Vec::new(), Vec::new());
-        for [new, old] in &self.second_exports {
+        if self.changes_chains {
+            causes.push("one chain's rows may give way to those of another chain".into());
+            steps.push("if that is meant, pass `--allow-other-chain`".into());
+        }
+        for ([new, old], short) in &self.second_exports {
             let earlier = if new == old { "an earlier " } else { "" };
-            causes.push(format!("`{new}` may be a second export of {earlier}`{old}`"));
-            commands.push(format!("`rebundle declare {new} --replaces {old}`"));
+            let cause = format!("`{new}` may be a second export of {earlier}`{old}`");
+            if let Some(blocks) = short {
+                causes.push(format!("{cause}, with fewer rows, first in blocks {blocks}"));
+                steps.push(format!(
+                    "import the rows that `{new}` lacks, or if they are meant to go, write a new table and \
+                     `publish` it with `--allow-shrink`"
+                ));
+            } else {
+                causes.push(cause);
+                commands.push(format!("`rebundle declare {new} --replaces {old}`"));
+            }
         }
         // `--replaces` declares it complete too.
         let is_open = |it: &&(Standing, TableName)| {
-            it.0 != Standing::Named || self.second_exports.iter().all(|own| own[0] != it.1)
+            it.0 != Standing::Named || self.second_exports.keys().all(|own| own[0] != it.1)
         };
         let mut names = Vec::new();
         for (standing, name) in self.unvouched.iter().filter(is_open) {
@@ -140,6 +158,10 @@ impl Reasons {
                 .push(format!("if a reorg took those rows, first run `rebundle refresh {target}`"));
         }
         if !commands.is_empty() {
+            let unsure = self.unsure.iter();
+            steps.extend(
+                unsure.map(|(name, it)| format!("check why `{name}` has no rows in blocks {it}")),
+            );
             let commands = listed(commands.into_iter().unique().collect());
             steps.push(format!("if no rows are missing from those files, run {commands}"));
         }

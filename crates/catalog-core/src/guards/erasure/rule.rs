@@ -9,7 +9,8 @@
 //! 3. Every import behind them is [complete](super::complete), no known chain comes or goes, and none is a
 //!    second export of one that goes.
 //!
-//! Otherwise only the output can tell, so the bundle must keep every old row.
+//! Otherwise only the output can tell, so the bundle must keep every old row. `--allow-other-chain` leaves the
+//! imports of the chains that come or go out of all this, and no others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -20,7 +21,7 @@ use rebundle_model::{BlockSet, BundleId, BundleSet, RunId, RunSeq, TableId, Tabl
 
 use super::complete::Censuses;
 use super::fewer::Fewer;
-use super::import::{Import, KnownImports};
+use super::import::{Import, KnownImports, short_exports};
 use super::reasons::Reasons;
 use crate::lineage::making::{self, Made, Making, Source};
 use crate::lineage::pinned::Pinned;
@@ -91,6 +92,8 @@ impl NewRows {
     /// need it. The sources of a refresh do not lag.
     pub fn surveyed(mut self, target: &Pinned, is_refresh: bool) -> Result<Rc<Self>> {
         let (records, imports) = (target.records, self.behind.read.ids());
+        let short = short_exports(target, &self.behind)?;
+        Rc::make_mut(&mut self.behind).survey.short_exports = short;
         if self.making.sources.keys().all(|it| imports.contains(&it.id))
             && self.behind.spanned.is_empty()
         {
@@ -106,8 +109,8 @@ impl NewRows {
         }
         let behind = Rc::make_mut(&mut self.behind);
         if !(makers.is_empty() || is_repeat && is_refresh) {
-            behind.survey =
-                survey::of_sources(records, &self.making, &self.bundles, &self.holes.missing)?;
+            let (bundles, missing) = (&self.bundles, &self.holes.missing);
+            survey::of_sources(records, &self.making, bundles, missing, &mut behind.survey)?;
         }
         if !is_repeat {
             behind.survey.vouched = survey::vouched(records, &behind.spanned)?;
@@ -184,23 +187,36 @@ impl Replacement {
         bundle: BundleId,
         censuses: &Censuses,
     ) -> Result<Verdict> {
-        let chains = &self.new.behind.chains;
-        let changes_chains = chains.bundles.contains(bundle);
-        if changes_chains && chains.is_allowed {
-            return Ok(Verdict::Free);
-        }
         if let Some(fewer) = self.fewer(records, bundle)? {
             return Ok(Verdict::Fewer(fewer));
         }
         if let Some((import, _)) = self.outgrown.iter().find(|it| it.1.contains(bundle)) {
             return Ok(Verdict::Unproven { reasons: Reasons::outgrown(import), is_edit: false });
         }
-        let sides @ Sides { new, recorded, now } = &self.sides(bundle);
-        if self.is_free_on_old_imports(sides) {
+        let (mut sides, chains) = (self.sides(bundle), &self.new.behind.chains);
+        if self.is_free_on_old_imports(&sides) {
             return Ok(Verdict::Free);
         }
+        for imports in [&mut sides.new, &mut sides.recorded, &mut sides.now] {
+            imports.retain(|it| !chains.concern(*it, bundle));
+        }
+        let (Sides { new, recorded, now }, changes_chains) =
+            (&sides, chains.bundles.contains(bundle));
         let is_on_old_imports = new == now || new == recorded;
-        let mut reasons = self.flaws(bundle, censuses);
+        let is_free = self.is_free_on_old_imports(&sides) || changes_chains && recorded.is_empty();
+        let mut reasons =
+            if is_free { Reasons::default() } else { self.reasons(&sides, bundle, censuses) };
+        // Rows that have come since the submit may be of any chain.
+        let is_unseen = |it: &TableId| !new.contains(it) && !chains.compared.contains(it);
+        reasons.changes_chains = !chains.is_allowed
+            && (changes_chains || !is_on_old_imports && recorded.iter().any(is_unseen));
+        let is_edit = is_on_old_imports && !reasons.changes_chains;
+        Ok(if reasons.is_empty() { Verdict::Free } else { Verdict::Unproven { reasons, is_edit } })
+    }
+
+    /// Against the third case, but for chains.
+    fn reasons(&self, sides: &Sides, bundle: BundleId, censuses: &Censuses) -> Reasons {
+        let (Sides { new, recorded, now }, mut reasons) = (sides, self.flaws(bundle, censuses));
         let second_exports = |old: &BTreeSet<TableId>| {
             let pairs = iproduct!(new.difference(old), self.goers(old, new));
             pairs
@@ -213,21 +229,17 @@ impl Replacement {
         for (comer, goer) in
             second_exports(now).iter().filter(|it| !(may_stay && recorded.contains(&it.0)))
         {
-            reasons.add_second_export(&self.imports[comer], &self.imports[goer]);
+            let mut short = self.new.behind.survey.short_exports.iter();
+            let short = short.find(|it| (it.import, it.of) == (*comer, *goer)).map(|it| it.blocks);
+            reasons.add_second_export(&self.imports[comer], &self.imports[goer], short);
         }
-        // Rows that have come since the submit may be of any chain.
-        let is_unseen = |it: &TableId| !new.contains(it) && !chains.compared.contains(it);
-        reasons.changes_chains = changes_chains
-            || !is_on_old_imports && !chains.is_allowed && recorded.iter().any(is_unseen);
-        Ok(match reasons.is_empty() {
-            true => Verdict::Free,
-            false => Verdict::Unproven { reasons, is_edit: is_on_old_imports && !changes_chains },
-        })
+        reasons
     }
 
     /// By the first two cases, which ask of no import whether it is complete.
     pub fn is_free_on_old_imports(&self, Sides { new, recorded, now }: &Sides) -> bool {
-        (new == now || new == recorded) && (self.is_unchanged || new.len() == 1)
+        (new == now || new == recorded)
+            && (self.is_unchanged && self.cut.is_empty() || new.len() == 1)
     }
 
     pub fn sides(&self, bundle: BundleId) -> Sides {

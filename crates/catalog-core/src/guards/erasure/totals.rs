@@ -1,5 +1,5 @@
 //! No bundle is replaced by one that was made from fewer of its blocks. The one bundle of a table without a block
-//! column has all [that were totalled](crate::lineage::totalled), in each chain.
+//! column has all [that were totalled](crate::lineage::totalled), in each chain and of each source.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,9 +9,9 @@ use rebundle_model::{BlockSet, Problem, TableId, TableName, list_ranges};
 use crate::lineage::pinned::Pinned;
 use crate::lineage::sets::blocks_before;
 use crate::lineage::{chains, retracted, totalled};
-use crate::state::load;
-use crate::state::provenance::Provenance;
+use crate::state::provenance::{Provenance, Totalled};
 use crate::state::summaries::{self, every_bundle};
+use crate::state::{imports, load};
 use crate::{Records, Result};
 
 /// If the rows of the `target` were to give way to some with the `new` provenance.
@@ -53,13 +53,21 @@ pub(super) fn refusal(
             kin.extend((!chains::all_differ(records, its, &known[&import])?).then_some(*other));
         }
         seen.extend(kin.iter().copied().filter(|_| key(import).is_some()));
-        let had = totalled::in_chain(&was, &kin, |source, it| it.intersection(&source.known));
-        // The guard of chains answers for one that goes.
-        let Some((had, has)) = had.zip(totalled::in_chain(&is, &kin, |_, it| it.clone())) else {
-            continue;
-        };
-        let lacking = standing(records, [old, new], &kin, had.difference(&has))?;
-        if !lacking.is_empty() {
+        // A source may give rows outside the blocks that all have, as the left side of a join does.
+        let each =
+            was.iter().flatten().map(|it| Ok((vec![vec![it.clone()]], heirs(records, it, &is)?)));
+        for pair in each.chain([Result::Ok((was.clone(), is.clone()))]) {
+            let (was, is) = pair?;
+            let had = totalled::in_chain(&was, &kin, |source, it| it.intersection(&source.known));
+            // The guard of chains answers for one that goes.
+            let Some((had, has)) = had.zip(totalled::in_chain(&is, &kin, |_, it| it.clone()))
+            else {
+                continue;
+            };
+            let lacking = standing(records, [old, new], &kin, had.difference(&has))?;
+            if lacking.is_empty() {
+                continue;
+            }
             let is_short = |id: &TableId| {
                 let its = totalled::in_chain(&is, &[*id].into(), |_, it| it.clone());
                 kin.contains(id) && its.is_some_and(|it| !lacking.difference(&it).is_empty())
@@ -76,6 +84,23 @@ pub(super) fn refusal(
         }
     }
     Ok(None)
+}
+
+/// The `new` sources that have an import of the `old` one, or one that is declared to replace that. Each is a group.
+fn heirs(
+    records: &dyn Records,
+    old: &Totalled,
+    new: &[Vec<Totalled>],
+) -> Result<Vec<Vec<Totalled>>> {
+    let mut found = Vec::new();
+    for source in new.iter().flatten() {
+        let mut own = BTreeSet::from_iter(source.imports.keys().copied());
+        for import in source.imports.keys().filter(|it| !old.imports.contains_key(it)) {
+            own.extend(imports::replaced_by(records, *import)?);
+        }
+        found.extend(old.imports.keys().any(|it| own.contains(it)).then(|| vec![source.clone()]));
+    }
+    Ok(found)
 }
 
 /// Those of the `old` rows' `blocks` that none of these `imports` has retracted or pruned.

@@ -1,5 +1,6 @@
 //! No run mixes two forks, and one chain's rows replace another's only if that is meant.
 
+mod option;
 mod updates;
 mod whole;
 
@@ -78,9 +79,6 @@ fn two_forks_are_a_gap_through_any_tables_until_both_inputs_are_on_one() {
     join(&cluster, "logs", "sent");
     cluster.run("run join.sql --into joined").exits(2).says("`sent` (made from `txs`)");
     cluster.ok("run txs.sql --into sent --blocks 2000:3000");
-    // Nothing shows that the replacement has the same values in the other bundles.
-    cluster.run("run join.sql --into joined").exits(2).says("`rebundle refresh sent`");
-    cluster.ok("refresh sent");
     cluster.ok("run join.sql --into joined");
     assert_eq!(cluster.numbers("joined"), rows(0..3000, REORGED));
 }

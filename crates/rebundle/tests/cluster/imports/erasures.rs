@@ -300,7 +300,7 @@ fn a_range_in_a_name_vouches_for_no_shard_or_partition() {
         }
         for location in both_ways(&cluster, &format!("in{at}")) {
             cluster.ok(&format!("import short {location}"));
-            cluster.run("run f.sql --into t").exits(1).says("--replaces whole");
+            cluster.run("run f.sql --into t").exits(1).says("of `whole`, with fewer rows");
             cluster.ok("drop short");
         }
     }
@@ -324,7 +324,7 @@ fn a_second_partition_withdraws_what_the_first_ones_names_vouched_for() {
         cluster.ok(&format!("import short {first}"));
         cluster.ok("run f.sql --into own");
         cluster.ok(&format!("import short {second} --append"));
-        cluster.run("run f.sql --into t").exits(1).says("--replaces whole");
+        cluster.run("run f.sql --into t").exits(1).says("of `whole`, with fewer rows");
         cluster.ok("run f.sql --into own");
         assert_eq!(cluster.numbers("own").len(), 3000);
         cluster.ok("drop own");
@@ -349,16 +349,17 @@ fn a_lone_partition_does_not_take_the_place_of_its_export() {
     cluster.write("f.sql", "select block_number, n from short");
     for location in both_ways(&cluster, "export/usdc") {
         cluster.ok(&format!("import short {location}"));
-        cluster.run("run f.sql --into t").exits(1).says("--replaces whole");
+        cluster.run("run f.sql --into t").exits(1).says("of `whole`, with fewer rows");
         cluster.ok("run f.sql --into copy");
-        cluster.run("publish copy --as t").exits(2).says("--replaces whole");
+        cluster.run("publish copy --as t").exits(2).says("of `whole`, with fewer rows");
         cluster.ok("drop copy");
         cluster.ok("drop short");
     }
     assert_eq!(cluster.numbers("t").len(), 4000);
 
     cluster.ok("import short export/usdc --blocks 0:2000");
-    follow(&cluster, &changes_nothing(&cluster, "run f.sql --into t", "t"));
-    cluster.ok("run f.sql --into t");
+    changes_nothing(&cluster, "run f.sql --into t", "t").says("`publish` it with `--allow-shrink`");
+    cluster.ok("run f.sql --into copy");
+    cluster.ok("publish copy --as t --allow-shrink");
     assert_eq!(cluster.numbers("t").len(), 2000);
 }

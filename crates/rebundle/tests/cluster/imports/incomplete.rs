@@ -3,7 +3,9 @@
 mod across_bundles;
 mod between;
 mod fixes;
+mod hints;
 mod moves;
+mod replaced;
 mod twins;
 mod updates;
 mod vouching;
@@ -16,6 +18,7 @@ use itertools::Itertools;
 use rebundle_testkit::{Cluster, Output, write_parquet};
 
 use super::source_versions::{Column, INDEX, N, both_ways, logs, shard, write_logs};
+use super::write_query;
 
 const HOLE: Range<i64> = 1200..1400;
 const COPY: &str = "select block_number, n from";
@@ -32,6 +35,19 @@ fn without(blocks: Range<i64>) -> Vec<(i64, i64)> {
 fn import(cluster: &Cluster, name: &str, rows: &[(i64, i64)], options: &str) {
     write_logs(cluster, &format!("{name}/data"), rows, &[INDEX, N]);
     cluster.ok(&format!("import {name} {name} {options}"));
+}
+
+/// One file with two rows `i` in each of these blocks `b`, which its name vouches for.
+fn write_export(cluster: &Cluster, folder: &str, Range { start, end }: Range<u32>, columns: &str) {
+    let query = format!(
+        "select b as block_number, {columns} from range({start}, {end}) r(b), range(2) s(i) order by b"
+    );
+    write_query(cluster, &format!("{folder}/x__{start}_to_{}", end - 1), &query);
+}
+
+pub fn export(cluster: &Cluster, name: &str, blocks: Range<u32>, columns: &str) {
+    write_export(cluster, name, blocks, columns);
+    cluster.ok(&format!("import {name} {name}"));
 }
 
 /// `nulls` has the [`whole`] rows, but no `n` in one block.
@@ -58,7 +74,7 @@ fn runs(cluster: &Cluster, sql: &str, into: &str) {
 }
 
 /// Its rows, in any order. It need not have blocks.
-fn rows_of(cluster: &Cluster, sql: &str) -> Vec<String> {
+pub fn rows_of(cluster: &Cluster, sql: &str) -> Vec<String> {
     let all = cluster.ok(&format!("query --csv \"{sql}\"")).stdout;
     all.lines().map(String::from).sorted().collect()
 }
@@ -76,9 +92,21 @@ pub fn changes_nothing(cluster: &Cluster, command: &str, table: &str) -> Output 
 /// Unless something is declared. `into` may have options after its table.
 #[track_caller]
 fn spares(cluster: &Cluster, sql: &str, into: &str) -> Output {
+    refuses(cluster, sql, into).says("`rebundle declare ")
+}
+
+/// It reads an export whose counts contradict a declaration, so none is offered.
+#[track_caller]
+fn finds_short(cluster: &Cluster, sql: &str, into: &str) {
+    let refusal = refuses(cluster, sql, into).says(", with fewer rows, first in blocks ");
+    assert!(!refusal.stderr.contains("--replaces"), "{}", refusal.stderr);
+}
+
+#[track_caller]
+fn refuses(cluster: &Cluster, sql: &str, into: &str) -> Output {
     cluster.write("f.sql", sql);
     let table = into.split(' ').next().unwrap();
-    changes_nothing(cluster, &format!("run f.sql --into {into}"), table).says("`rebundle declare ")
+    changes_nothing(cluster, &format!("run f.sql --into {into}"), table)
 }
 
 /// Neither in place, nor through a table between, nor by a publish.
@@ -123,7 +151,7 @@ pub fn erases_nothing(cluster: &Cluster, sound: &str, short: &str) {
     cluster.ok(&format!("import sound {sound}"));
     runs(cluster, &format!("{TOTAL} sound group by 1"), "totals");
     cluster.ok(&format!("import short {short}"));
-    spares(cluster, &format!("{TOTAL} short group by 1"), "totals");
+    finds_short(cluster, &format!("{TOTAL} short group by 1"), "totals");
 }
 
 /// `t` has the rows of `logs`, and `totals` their number in each bundle.
@@ -165,8 +193,8 @@ fn a_lost_shard_part_or_few_blocks_lower_neither_rows_nor_totals() {
         for location in both_ways(&cluster, folder) {
             // There is no earlier version whose loss this could be meant for.
             cluster.ok(&format!("import short {location} --replace"));
-            spares(&cluster, &format!("{COPY} short"), "t");
-            spares(&cluster, &format!("{TOTAL} short group by 1"), "totals");
+            finds_short(&cluster, &format!("{COPY} short"), "t");
+            finds_short(&cluster, &format!("{TOTAL} short group by 1"), "totals");
             cluster.ok("drop short");
         }
     }

@@ -297,7 +297,7 @@ fn a_retraction_does_not_let_another_arm_of_a_union_be_short() {
     for folder in ["short", "other"] {
         cluster.ok("drop other");
         cluster.ok(&format!("import other {folder}"));
-        cluster.run("refresh t").exits(1).says("declare other --replaces other");
+        cluster.run("refresh t").exits(1).says("second export of an earlier `other`");
         assert_eq!(cluster.numbers("t").len(), 6400);
     }
     cluster.ok("declare other --replaces other");

@@ -187,7 +187,7 @@ impl Destination for Importer<'_> {
         let retracted = retraction.as_ref().map(|it| it.blocks);
         let recount = Recount { rehashed: rehashed.unwrap_or_default(), retracted, ..recount };
 
-        let (new_table, known, new, stamps) = {
+        let (new_table, known, mut new, stamps) = {
             let mut cluster = self.cluster.borrow_mut();
             let (new_table, id) = (cluster.new_table(), CensusId(cluster.next_serial() << 32));
             let (known, coverage) =
@@ -211,7 +211,13 @@ impl Destination for Importer<'_> {
                 Err(Problem::conflict("nothing has taken the place of these retracted files"))?;
             }
         }
-        if let Some((known, old)) =
+        if let Some((known, old)) = known.as_ref().zip(old.as_ref()).filter(|_| flags.replace) {
+            let bundles = new.iter().map(|it| it.bundle).collect();
+            let recorded = &censuses::recorded(&self.cluster.borrow().records, known, &bundles)?;
+            let counts = &censuses::next_counts(recorded, &new, &import.listing.covered);
+            let change = Change { name: table, old, new: &import, recorded, counts, reorg: None };
+            censuses::replace_lines(&mut new, &change.sameness(self, &BlockSet::default()).await?);
+        } else if let Some((known, old)) =
             known.as_ref().zip(old.as_ref()).filter(|_| !may_lose_rows && !import.is_lookup())
         {
             let bundles = kept_rows::at_issue(old, &import);

@@ -25,12 +25,14 @@ fn a_short_export_that_is_read_whole_replaces_nothing_until_it_is_declared() {
         runs(&cluster, &sql.replace('$', "short"), "draft");
         cluster.write("copy.sql", "select * from draft");
         for command in ["run f.sql --into", "run copy.sql --into", "publish draft --as"] {
-            changes_nothing(&cluster, &format!("{command} {table}"), table).says("declare short");
+            changes_nothing(&cluster, &format!("{command} {table}"), table).says("with fewer rows");
         }
         cluster.ok("drop draft");
     }
+    cluster.ok("declare short --replaces logs");
+    cluster.ok("declare first --complete");
     for (sql, table) in functions {
-        needs_declarations(&cluster, &sql.replace('$', "short"), table);
+        replaces(&cluster, &sql.replace('$', "short"), table);
     }
 }
 
@@ -41,7 +43,7 @@ fn a_total_under_one_block_does_not_fall_by_a_short_bundle_elsewhere() {
     runs(&cluster, &sql.replace('$', "logs"), "t");
     let before = cluster.numbers("t");
     cluster.write("f.sql", sql.replace('$', "short"));
-    cluster.run("run f.sql --into t").exits(1).says("declare short --replaces logs");
+    cluster.run("run f.sql --into t").exits(1).says("of `logs`, with fewer rows");
     assert!(cluster.numbers("t") == before);
 }
 

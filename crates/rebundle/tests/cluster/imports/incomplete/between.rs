@@ -180,3 +180,51 @@ fn a_fix_that_is_published_after_a_move_blocks_no_table_below() {
     cluster.ok("refresh below");
     assert_eq!(cluster.numbers("below").len(), 12_000);
 }
+
+#[test]
+fn a_total_keeps_the_blocks_of_each_source_though_another_begins_later() {
+    let cluster = Cluster::start("--workers 1");
+    export(&cluster, "prices", 2000..4000, "i as place");
+    load(&cluster, "logs", 2000..4000, "");
+    load(&cluster, "logs", 0..2000, "--append");
+    load(&cluster, "late", 2000..4000, "");
+    let total = |of| {
+        format!(
+            "select count(*) as n from {of} l left join prices p on p.block_number = l.block_number and place = 0"
+        )
+    };
+    runs(&cluster, &total("logs"), "total");
+    cluster.ok("declare late --replaces logs");
+    cluster.write("late.sql", total("late"));
+    cluster.run("run late.sql --into total").exits(2).says("0:2000").says("those of `late`");
+    cluster.ok("restore logs");
+    cluster.run("refresh total").exits(1).says("0:2000").says("those of `logs`");
+    assert_total(&cluster, 8000);
+    cluster.ok("run f.sql --into total --allow-shrink");
+    assert_total(&cluster, 4000);
+}
+
+#[test]
+fn a_move_while_a_lookup_is_short_answers_for_no_table_below() {
+    for (listing, moving) in [("mid", "mid"), ("top", "mid")] {
+        let cluster = Cluster::start("--workers 1");
+        let list = |second: u32| {
+            cluster.write("listed.csv", format!("log_index,known\n0,1\n{second},1\n"));
+            cluster.ok("import listed listed.csv --lookup");
+        };
+        let join = |of| format!("select l.* from {of} l join listed using (log_index)");
+        import(&cluster, "logs", &logs(0..2000, 2), "");
+        import(&cluster, "short", &logs(0..2000, 1), "");
+        list(1);
+        runs(&cluster, &join("logs"), listing);
+        if listing != moving {
+            runs(&cluster, "select * from top", moving);
+        }
+        runs(&cluster, "select * from mid", "below");
+        list(7);
+        cluster.ok("refresh mid");
+        runs(&cluster, &join("short"), moving);
+        list(1);
+        changes_nothing(&cluster, "refresh below", "below").says("`short` may be a second export");
+    }
+}

@@ -1,7 +1,6 @@
 //! A table moves to another export only if it keeps every row, or that export is declared to replace the old.
 
 use super::*;
-use crate::imports::write_query;
 
 /// With four rows `i` in each block `b` before the `end`.
 fn export(cluster: &Cluster, name: &str, end: u32, columns: &str) {
@@ -99,8 +98,11 @@ fn a_short_export_under_a_dropped_name_changes_nothing_whatever_is_said_of_it() 
         cluster.ok("gc");
         import(&cluster, "logs", &logs(0..3000, 4), "--blocks 0:3000");
         cluster.ok("declare logs --complete");
-        changes_nothing(&cluster, "refresh totals", "totals").says("declare logs --replaces logs");
-        needs_declarations(&cluster, &format!("{COPY} logs"), "t");
+        changes_nothing(&cluster, "refresh totals", "totals")
+            .says("earlier `logs`, with fewer rows");
+        finds_short(&cluster, &format!("{COPY} logs"), "t");
+        cluster.ok("declare logs --replaces logs");
+        replaces(&cluster, &format!("{COPY} logs"), "t");
         cluster.ok("refresh totals");
         assert_eq!(cluster.numbers("totals"), [0, 1000, 2000].map(|it| (it, 4000)));
     }

@@ -10,8 +10,8 @@ fn names_do_not_vouch_for_a_short_export_whose_columns_are_renamed() {
         write_logs(&cluster, &file, &rows, &[INDEX, ("renamed", N.1)]);
         cluster.ok(&format!("import {name} {name}"));
     }
-    spares(&cluster, &format!("{TOTAL} short group by 1"), "totals");
-    spares(&cluster, "select block_number, renamed as n from short", "t");
+    finds_short(&cluster, &format!("{TOTAL} short group by 1"), "totals");
+    finds_short(&cluster, "select block_number, renamed as n from short", "t");
     needs_declarations(&cluster, &format!("{TOTAL} fuller group by 1"), "totals");
 }
 

@@ -1,0 +1,66 @@
+//! A table that was made before a `--replace` of its import is behind only where the rows have changed.
+
+use super::*;
+
+/// Gives `logs` two rows in each block, in two files that meet at the `seam`.
+fn replace(cluster: &Cluster, seam: u32, n: &str, label: &str) {
+    _ = std::fs::remove_dir_all(cluster.path("logs"));
+    let columns = format!("i as log_index, {n} as n, '{label}' as label");
+    write_export(cluster, "logs", 0..seam, &columns);
+    write_export(cluster, "logs", seam..2000, &columns);
+    cluster.ok("import logs logs --replace");
+}
+
+const SOUND: &str = "b + i";
+const SPOILT: &str = "case when b = 1500 then 0 else b + i end";
+
+#[test]
+fn the_same_rows_in_other_files_refuse_no_move_edit_or_publish() {
+    let cluster = Cluster::start("--workers 1");
+    replace(&cluster, 1000, SOUND, "a");
+    export(&cluster, "txs", 0..2000, "i as place");
+    runs(&cluster, "select * from logs", "copy");
+    let join = |how| format!("select c.* from copy c {how} join txs using (block_number)");
+    runs(&cluster, &join("left"), "joined");
+    replace(&cluster, 700, SOUND, "a");
+    for table in ["moved", "published"] {
+        runs(&cluster, "select * from logs", table);
+    }
+    replaces(&cluster, "select * from copy where n > 5", "moved");
+    replaces(&cluster, &join("inner"), "joined");
+    cluster.ok("publish copy --as published");
+}
+
+#[test]
+fn a_table_follows_its_source_to_later_labels_and_never_to_earlier_ones() {
+    let cluster = Cluster::start("--workers 1");
+    replace(&cluster, 1000, SOUND, "monday");
+    for (sql, table) in [("logs", "early"), ("logs", "base"), ("base", "derived")] {
+        runs(&cluster, &format!("select * from {sql}"), table);
+    }
+    replace(&cluster, 1000, SOUND, "tuesday");
+    cluster.ok("refresh base");
+    replace(&cluster, 1000, SOUND, "wednesday");
+    replaces(&cluster, "select * from base where n > 5", "derived");
+    cluster.write("f.sql", "select * from early");
+    changes_nothing(&cluster, "run f.sql --into derived", "derived").says("refresh early");
+}
+
+#[test]
+fn a_source_with_values_that_its_import_has_corrected_is_refused_with_any_option() {
+    let cluster = Cluster::start("--workers 1");
+    replace(&cluster, 1000, SOUND, "monday");
+    runs(&cluster, "select * from logs", "base");
+    runs(&cluster, "select * from base", "derived");
+    replace(&cluster, 1000, SPOILT, "tuesday");
+    cluster.ok("refresh base");
+    replace(&cluster, 1000, SOUND, "wednesday");
+    for option in ["", "--allow-other-chain"] {
+        let command = format!("run f.sql --into derived {option}");
+        changes_nothing(&cluster, &command, "derived")
+            .says("blocks 1000:2000")
+            .says("refresh base");
+    }
+    cluster.ok("refresh base");
+    replaces(&cluster, "select * from base", "derived");
+}

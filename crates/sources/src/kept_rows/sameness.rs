@@ -1,0 +1,72 @@
+//! Finds the bundles to which a `--replace` gives the rows that they had.
+
+use std::collections::BTreeSet;
+
+use futures::TryFutureExt;
+use futures::future::try_join;
+use itertools::Itertools;
+use rebundle_model::row_sums::{Sameness, SumRows, Summed};
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::{BlockSet, BundleId, BundleSet, Problem};
+
+use super::{Change, Readers, Turnover, excerpt};
+
+impl Change<'_> {
+    /// Of the recorded bundles, but for the `forked` blocks, which a retraction answers for. Files are read only
+    /// where every other block keeps its count.
+    pub async fn sameness(
+        &self,
+        readers: &impl Readers,
+        forked: &BlockSet,
+    ) -> Result<Sameness, Problem> {
+        if self.new.is_lookup() || self.old.block_column != self.new.block_column {
+            return Ok(Sameness::default());
+        }
+        let files = Turnover::between(self.old, self.new);
+        let sum_both = |bundles: &BundleSet, columns: Vec<SourceColumn>| {
+            let sum = |import, files| {
+                readers.sum(SumRows {
+                    excerpt: excerpt(import, files, BlockSet::from(bundles).difference(forked)),
+                    columns: columns.clone(),
+                    apart: BTreeSet::new(),
+                    singly_from: u64::MAX,
+                })
+            };
+            try_join(sum(self.old, &files.gone), sum(self.new, &files.came))
+                .map_ok(<[Summed; 2]>::from)
+        };
+        let recounted =
+            self.counts().filter(|(block, (had, has))| had != has && !forked.contains(*block));
+        let recounted = BundleSet::from_iter(recounted.map(|it| BundleId::of_block(it.0)).dedup());
+        let mut open =
+            BundleSet::from_iter(self.recorded.censuses.keys().copied()).difference(&recounted);
+
+        let mut columns = self.old.columns.clone();
+        columns.retain(|it| !self.recorded.stamps.contains(&it.name));
+        let sums = sum_both(&open, columns.clone()).await?;
+        let same = equal(&sums, &open);
+        open = open.difference(&same).difference(&unread(&sums));
+
+        let differences = |at| sums[0].sums.of_bundle(at).differences(&sums[1].sums.of_bundle(at));
+        let changed = BTreeSet::from_iter(open.iter().flat_map(differences));
+        let changed = columns.iter().filter(|it| changed.contains(&it.name)).cloned().collect();
+        let values = sum_both(&open, changed).await?;
+        let is_label =
+            |column: &SourceColumn| values.iter().all(|it| it.has_one_value(&column.name));
+        if !columns.iter().any(is_label) {
+            return Ok(Sameness { same, ..Sameness::default() });
+        }
+        open = open.difference(&unread(&values));
+        columns.retain(|it| !is_label(it));
+        Ok(Sameness { same, relabelled: equal(&sum_both(&open, columns).await?, &open) })
+    }
+}
+
+fn unread(both: &[Summed; 2]) -> BundleSet {
+    BundleSet::covering(both.iter().flat_map(|it| &it.unread).map(|it| it.blocks))
+}
+
+fn equal(both @ [had, has]: &[Summed; 2], bundles: &BundleSet) -> BundleSet {
+    let read = bundles.difference(&unread(both));
+    read.iter().filter(|it| had.sums.of_bundle(*it).rows == has.sums.of_bundle(*it).rows).collect()
+}
