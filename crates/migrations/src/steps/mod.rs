@@ -4,6 +4,7 @@ mod censuses;
 mod clocks;
 mod decimals;
 mod due;
+mod forks;
 mod guessed_decimals;
 mod heirs;
 mod indexes;
@@ -73,6 +74,8 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("meanings-of-writers", "writer/", meanings::of_writer),
     Migration::new("meanings-of-remakes", "remake/", meanings::of_remake),
     Migration::new("guessed-decimals", "table/", guessed_decimals::withdraw),
+    Migration::new("guessed-stamps", "retractions/", forks::of_retractions),
+    Migration::new("guessed-rounds", "witnessed/", forks::of_doubts),
     Migration::new("retired-stages", "table/", staged_successors::of_retained),
     Migration::new("purged-stages", "successor/", staged_successors::of_purged),
 ];

@@ -86,8 +86,10 @@ fn plain_runs(node: &Node) -> Option<Vec<RunId>> {
                         && now.name.namespace() == node.table.name.namespace()
             })
         });
-        (reads_as_written && !recipes.unfinished.contains(&run))
-            .then(|| history.get(run).run.clone())
+        (reads_as_written
+            && history.recipe(run).has_present_meaning()
+            && !recipes.unfinished.contains(&run))
+        .then(|| history.get(run).run.clone())
     });
     each.collect()
 }

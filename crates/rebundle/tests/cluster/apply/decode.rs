@@ -200,7 +200,8 @@ fn a_call_that_a_callers_revert_undoes_is_no_success_and_a_solidity_function_has
         (2, &[10], false),
         (3, &[1, 0], false),
     ];
-    let spellings: [(&str, fn(&[u8]) -> String); 2] = [
+    type Spelling = fn(&[u8]) -> String;
+    let spellings: [(&str, Spelling); 2] = [
         ("cryo", |it| format!("'{}'", itertools::join(it, "_"))),
         ("lists", |it| format!("{it:?}::bigint[]")),
     ];

@@ -1,9 +1,11 @@
 """Makes a folder that `upgrades/pipeline.rs` opens: python make_pipeline.py RELEASED_BINARY FORMAT
 
-It has windows, a total and a join below an import that grows. From format 8 on it also has a model in
-Trino's dialect, a pruned import and an open stage. Never make an old one again.
+It has windows and a total below an import that grows. Format 7's also has reorgs that its release misjudged,
+and later ones a model in Trino's dialect, a pruned import and an open stage.
+Never make an old one again.
 """
 
+import datetime
 import os
 import subprocess
 import sys
@@ -43,6 +45,40 @@ def export(folder, bundles, memo="12"):
         pq.write_table(pa.table(rows), f"files/{folder}/{first}_to_{first + 999}.parquet")
 
 
+def fork(table, blocks, end, chain, columns, options=None):
+    """Exports the blocks, and imports them if there are `options`."""
+    folder = Path("files", f"{table}-{blocks.start}")
+    folder.mkdir()
+    rows = {"block_number": blocks, "chain_id": [chain] * len(blocks)}
+    rows |= {name: [value(it) for it in blocks] for name, value in columns.items()}
+    pq.write_table(pa.table(rows), folder / f"{table}__{blocks.start}_to_{end - 1}.parquet")
+    if options is not None:
+        rebundle(f"import {table} {folder} {options}")
+
+
+def misjudged_reorgs():
+    for chain, (dense, sparse) in enumerate([("blocks", "pools"), ("heads", "pairs")], 1):
+        fork(dense, range(1800), 1800, chain, {"fork": lambda _: 0}, "")
+        fork(sparse, range(0, 1800, 50), 1800, chain, {"its": lambda _: 0}, "")
+        both = f"{dense} join {sparse} using (block_number)"
+        run(f"{sparse}_joined", f"select block_number, fork - its as n from {both}")
+        # Of the second pair, both are on the new fork, and the join has followed.
+        its = {"its": lambda block, chain=chain: int(chain == 2 and block >= 1790)}
+        fork(sparse, range(1750, 2000, 50), 2000, chain, its, "--from-block 1750")
+        fork(dense, range(1790, 2000), 2000, chain, {"fork": lambda _: 1}, "--from-block 1790")
+    rebundle("refresh pairs_joined")
+    fork("heads", range(2000, 2100), 2100, 2, {"fork": lambda _: 1})
+    fork("pairs", range(2000, 2100, 50), 2100, 2, {"its": lambda _: 1})
+    fork("pools", range(1800, 2000, 50), 2000, 1, {"its": lambda _: 1})
+
+    def stamp(late):
+        return {"updated_at": lambda it: datetime.datetime.fromtimestamp(it + late, datetime.UTC)}
+
+    fork("stamped", range(2000), 2000, 3, stamp(0), "")
+    run("upserted", "select block_number, updated_at from stamped")
+    fork("stamped", range(1990, 2000), 2000, 3, stamp(1), "--from-block 1990")
+
+
 export("logs", range(2))
 export("logs2", [2])
 export("logs-3", [3])
@@ -70,7 +106,9 @@ try:
     rebundle("import logs files/logs2 --append")
     rebundle("refresh logs --downstream")
 
-    if stored_format >= 8:
+    if stored_format == 7:
+        misjudged_reorgs()
+    else:
         rebundle("import pruned files/logs")
         rebundle("import pruned files/logs2 --append")
         Path("project").mkdir()

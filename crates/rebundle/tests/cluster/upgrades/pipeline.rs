@@ -49,6 +49,20 @@ fn of_format_8_only_trinos_dialect_is_computed_again_and_only_once() {
 }
 
 #[test]
+fn an_apply_runs_a_model_whose_meaning_has_changed_though_it_has_no_new_blocks() {
+    let cluster = left_by(8);
+    std::fs::create_dir(cluster.path("p")).unwrap();
+    let change = |model: &str, dialect: &str| {
+        std::fs::copy(cluster.path(format!("{model}.sql")), cluster.path(format!("p/{model}.sql")))
+            .unwrap();
+        let status: Value = cluster.json(&format!("apply p --select {model} --dialect {dialect}"));
+        status["tables"][0]["change"].clone()
+    };
+    assert_eq!(change("low", "default"), "unchanged");
+    assert_eq!([change("trino", "trino"), change("trino", "trino")], ["changed", "unchanged"]);
+}
+
+#[test]
 fn a_total_a_stage_and_a_pruned_import_of_format_8_go_on() {
     let cluster = left_by(8);
     for import in ["logs", "pruned"] {
@@ -88,4 +102,38 @@ fn a_column_that_a_user_of_format_8_declared_decimal_stays_declared() {
     let cluster = left_by(8);
     cluster.run("import logs files/worded-3 --append").exits(2).says("is declared decimal");
     assert_eq!(cluster.ok(&as_numbers("memo")).stdout, "n\n300\n");
+}
+
+#[test]
+fn an_overlap_that_format_7_took_for_a_later_reorg_is_in_doubt_again_unless_its_join_has_followed()
+{
+    let cluster = left_by(7);
+    let joined = |end| Vec::from_iter((0..end).step_by(50).map(|block| (block, 0)));
+    cluster.run("refresh pools_joined").exits(1).says("--from-block 1800");
+    assert_eq!(cluster.numbers("pools_joined"), joined(1800));
+    cluster.ok("import pools files/pools-1800 --from-block 1800");
+    cluster.ok("refresh pools_joined");
+    assert_eq!(cluster.numbers("pools_joined"), joined(2000));
+
+    for import in ["heads", "pairs"] {
+        cluster.ok(&format!("import {import} files/{import}-2000 --append"));
+    }
+    cluster.ok("refresh pairs_joined");
+    assert_eq!(cluster.numbers("pairs_joined"), joined(2100));
+}
+
+#[test]
+fn an_upsert_keeps_no_value_of_a_reorg_that_format_7_took_for_a_new_extraction() {
+    let cluster = left_by(7);
+    cluster.write(
+        "upsert.sql",
+        "select coalesce(s.block_number, u.block_number) as block_number, \
+         coalesce(u.updated_at, s.updated_at) as updated_at \
+         from stamped s full join upserted u on s.block_number = u.block_number",
+    );
+    cluster.run("run upsert.sql --into upserted").exits(2).says("refresh");
+    cluster.ok("refresh upserted");
+    cluster.ok("run upsert.sql --into upserted");
+    let late = "select count(*) as n from upserted where to_unixtime(updated_at) > block_number";
+    assert_eq!(cluster.ok(&format!("query --csv '{late}'")).stdout, "n\n10\n");
 }
