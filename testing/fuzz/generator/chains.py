@@ -20,6 +20,8 @@ from tree import Sql, listed, sql
 
 # Lower seeds have the tables of data.py.
 FIRST_CHAIN_SEED = 3_000_000_000
+# Lower seeds keep the queries that tests name by their numbers.
+FIRST_SHORTCUT_SEED = 3_000_001_000
 
 BLOCKS = [*range(990, 1006), *range(1006, 1990, 41), *range(1995, 2010)]
 CONTRACTS, EVENTS, WALLETS, PRICED, MINUTES = 40, 6, 300, 30, 24_000
@@ -134,6 +136,7 @@ class Model:
 class Chains:
     def __init__(self, rng: Random, seed: int) -> None:
         self.rng, self.is_hex = rng, is_hex(seed)
+        self.tries_shortcuts = seed >= FIRST_SHORTCUT_SEED
 
     def whole(self) -> Relation:
         model = Model(self.scan())
@@ -142,6 +145,7 @@ class Chains:
             model = Model(sql("{} UNION ALL {}", *arms).or_just(*arms))
         steps = [self.transaction] * 3 + [self.block, self.price, self.price, self.token, self.pair]
         steps += [self.window, self.group, self.sibling, self.narrowed]
+        steps += [self.alike, self.alike, self.unused] * self.tries_shortcuts
         for _ in range(self.rng.randint(0, 4)):
             model = self.rng.choice(steps)(model)
         return Relation(model.sql, [Column("block_number", Type.INT)], None)
@@ -208,6 +212,21 @@ class Chains:
         other = self.rng.choice([model.sql, self.scan()])
         join = sql(f"{self.kind()} ({{}}) t ON {tie} AND t.position = x.position + 1", other)
         return self.then(model, self.some(["t.party", "t.amount", "t.contract"]), join)
+
+    def alike(self, model: Model) -> Model:
+        """Joins whose keys differ only in a condition, which must not share their tables."""
+        for _ in range(self.rng.randint(1, 2)):
+            key = self.rng.choice(["(# > {})", "(# > {})", "(# % 7 + {})"])
+            key = key.format(self.rng.randrange(900))
+            on = f"{key.replace('#', 't.value')} = {key.replace('#', 'x.amount')}"
+            tie = "t.block_number = x.block_number AND t.log_index = x.position + 1"
+            model = self.then(model, ["t.value"], sql(f"{self.kind()} logs t ON {tie} AND {on}"))
+        return model
+
+    def unused(self, model: Model) -> Model:
+        """A join that gives no column, but repeats the rows whose key repeats."""
+        side = self.rng.choice(["tokens k ON k.token", "pairs p ON p.pair"])
+        return self.then(model, [], sql(f"LEFT JOIN {side} = x.contract"))
 
     def block(self, model: Model) -> Model:
         items = ["b.time", "b.miner", "date_trunc('hour', b.time)", "b.time::DATE"]
