@@ -46,16 +46,13 @@ pub struct Collector {
     shared: Shared,
     external: ExternalCatalogs,
     retention: Duration,
-    http: reqwest::Client,
+    http: rebundle_s3::Presigned,
     one_pass: Mutex<()>,
 }
 
 impl Collector {
     pub fn new(shared: Shared, settings: &Settings) -> Result<Self> {
-        let http = rebundle_client::http_client(
-            &settings.store.endpoint,
-            rebundle_s3::trusted().as_deref(),
-        )?;
+        let http = rebundle_s3::Presigned::new(&settings.store.endpoint)?;
         let external = ExternalCatalogs::new(shared.warehouse.clone(), settings);
         Ok(Self {
             shared,

@@ -8,12 +8,11 @@ use object_store::path::Path;
 use object_store::signer::{SignedUrlOptions, Signer};
 use rebundle_catalog_core::Result;
 use rebundle_model::Problem;
-use rebundle_s3::ErrorKind;
+use rebundle_s3::{Answer, ErrorKind, Presigned};
 use serde::Deserialize;
 
 use crate::bucket::failed;
 
-const DEADLINE: Duration = Duration::from_secs(60);
 /// Allows for a clock that differs from the store's.
 const URL_LIFE: Duration = Duration::from_secs(3600);
 
@@ -50,7 +49,7 @@ impl Page {
 /// The uploads of one `key`, or of all. Of all, MinIO lists only those begun through the node that
 /// answers, and it takes no shorter prefix than a whole key.
 pub async fn list(
-    http: &reqwest::Client,
+    http: &Presigned,
     store: &AmazonS3,
     key: Option<&str>,
     after: Option<Upload>,
@@ -62,13 +61,8 @@ pub async fn list(
     }
     let options = SignedUrlOptions::default().with_query(query);
     let url = store.signed_url_opts(Method::GET, &Path::default(), URL_LIFE, &options).await;
-    let request = http.get(url.map_err(failed)?).timeout(DEADLINE);
-    let reply = async {
-        let reply = request.send().await?;
-        reqwest::Result::Ok((reply.status().as_u16(), reply.text().await?))
-    };
-    // The URL is as good as a key for a while, so it stays out of messages.
-    let (status, body) = reply.await.map_err(|error| failed(error.without_url()))?;
+    let Answer { status, body, .. } =
+        http.get(url.map_err(failed)?.as_str()).await.map_err(failed)?;
     if status != 200 {
         let cause = rebundle_s3::cause_of_answer(status, &body);
         let ErrorKind::Refused(refusal) = ErrorKind::of_answer(status, &body) else {

@@ -10,18 +10,18 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use object_store::ClientOptions;
 use object_store::client::{
-    DnsFuture, DnsResolver, HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody,
-    HttpResponse, HttpService, ReqwestConnector,
+    DnsFuture, DnsResolver, HttpClient, HttpError, HttpRequest, HttpRequestBody, HttpResponse,
+    HttpService,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::sender::body_bytes;
 use crate::stall::LEAST_PATIENCE;
-use crate::transport::is_of_parts;
+use crate::transport::has_no_rescue;
 
 const LEAST_PEERS: usize = 4;
 const MOST_PEERS: usize = 64;
@@ -45,15 +45,18 @@ const MOST_PROBES: usize = 3;
 /// A client that balances, unless the name has only one address. The clients of a name share their
 /// count of `addresses`.
 pub fn connect(
-    options: ClientOptions,
     addresses: Arc<AtomicUsize>,
+    open: impl Fn(Arc<dyn DnsResolver>) -> object_store::Result<HttpClient> + Send + Sync + 'static,
 ) -> object_store::Result<HttpClient> {
     let (seed, counted) = (Uuid::new_v4().as_u64_pair().1, Arc::clone(&addresses));
-    let open = move |turn| {
-        let resolver = Arc::new(Rotation { seed, turn, addresses: Arc::clone(&counted) });
-        ReqwestConnector::default().connect(&options.clone().with_dns_resolver(resolver))
-    };
+    let open = move |turn| open(Arc::new(Rotation { seed, turn, addresses: Arc::clone(&counted) }));
     Ok(HttpClient::new(Balancer::new(Box::new(open), addresses)?))
+}
+
+/// Otherwise they are counted as the first connection is made.
+pub async fn count_addresses(host: &str, addresses: &Arc<AtomicUsize>) {
+    let rotation = Rotation { seed: 0, turn: 0, addresses: Arc::clone(addresses) };
+    let _a_request_will_say_why = timeout(LEAST_PATIENCE, rotation.resolve(host)).await;
 }
 
 /// Gives a name's addresses in this process's own order, from the one whose turn it is. The next few
@@ -146,7 +149,23 @@ impl Peer {
         let mut probe = HttpRequest::new(HttpRequestBody::empty());
         *probe.method_mut() = "HEAD".parse().expect("it is a method");
         *probe.uri_mut() = root.try_into().unwrap_or_default();
-        matches!(timeout(LEAST_PATIENCE, self.client.execute(probe)).await, Ok(Ok(_)))
+        let answers =
+            matches!(timeout(LEAST_PATIENCE, self.client.execute(probe)).await, Ok(Ok(_)));
+        self.load.lock().has_answered |= answers;
+        answers
+    }
+
+    /// How long a new request would take.
+    fn wait(&self, unknown: f64, now: Instant) -> f64 {
+        self.pace(unknown, now) * (self.requests() + 1) as f64
+    }
+
+    fn begin(self: Arc<Self>, bytes: u64, now: Instant) -> Request {
+        let (mut load, worth) = (self.load.lock(), 1.0 + bytes as f64 / BYTES_PER_REQUEST);
+        let (since, most) = load.silence.unwrap_or((now, worth));
+        (load.requests, load.silence) = (load.requests + 1, Some((since, most.max(worth))));
+        drop(load);
+        Request { peer: self, began: now, worth, outcome: None }
     }
 }
 
@@ -157,16 +176,16 @@ impl Balancer {
         Ok(Self { open, addresses, state })
     }
 
-    fn begin(&self, bytes: usize) -> Request {
+    fn begin(&self, bytes: u64) -> Request {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let addresses = self.addresses.load(Relaxed);
         let known = state.peers.iter().map(|it| it.pace(f64::INFINITY, now));
         let best = known.filter(|it| it.is_finite()).reduce(f64::min);
         // One that is yet to answer is tried before the best.
-        let pace = |peer: &Peer| peer.pace(0.9 * best.unwrap_or(1.0), now);
+        let unknown = 0.9 * best.unwrap_or(1.0);
         if addresses > 1 && now - state.traded_at >= TRADE_EVERY {
             state.traded_at = now;
-            let paces = state.peers.iter().map(|it| pace(it)).enumerate();
+            let paces = state.peers.iter().map(|it| it.pace(unknown, now)).enumerate();
             if let Some((place, worst)) = paces.max_by(|a, b| a.1.total_cmp(&b.1))
                 && best.is_some_and(|best| worst > TIMES_THE_BEST * best)
                 && state.peers.len() > 1
@@ -176,18 +195,21 @@ impl Balancer {
                 state.peers.swap_remove(place);
             }
         }
-        let wait = |peer: &Peer| pace(peer) * (peer.requests() + 1) as f64;
+        let wait = |peer: &Peer| peer.wait(unknown, now);
         let quickest = state.peers.iter().min_by(|a, b| wait(a).total_cmp(&wait(b)));
         let quickest = Arc::clone(quickest.expect("the last peer is never traded"));
         let is_crowded = quickest.requests() >= CROWDED;
         let wanted = addresses.min(if is_crowded { MOST_PEERS } else { LEAST_PEERS });
         let added = (state.peers.len() < wanted).then(|| self.add(&mut state, addresses));
-        let peer = added.flatten().unwrap_or(quickest);
-        let (mut load, worth) = (peer.load.lock(), 1.0 + bytes as f64 / BYTES_PER_REQUEST);
-        let (since, most) = load.silence.unwrap_or((now, worth));
-        (load.requests, load.silence) = (load.requests + 1, Some((since, most.max(worth))));
-        drop(load);
-        Request { peer, began: now, worth, outcome: None }
+        added.flatten().unwrap_or(quickest).begin(bytes, now)
+    }
+
+    /// It makes no trade, which among few addresses would bring back the one that has just failed.
+    fn begin_at_one_that_answered(&self, bytes: u64) -> Option<Request> {
+        let (state, now) = (self.state.lock(), Instant::now());
+        let answered = state.peers.iter().filter(|it| it.load.lock().has_answered);
+        let quickest = answered.min_by(|a, b| a.wait(1.0, now).total_cmp(&b.wait(1.0, now)))?;
+        Some(Arc::clone(quickest).begin(bytes, now))
     }
 
     /// Takes the next address that has no peer. If no client can be made, the others go on.
@@ -233,17 +255,17 @@ impl Drop for Request {
 #[async_trait::async_trait]
 impl HttpService for Balancer {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let bytes = request.body().content_length();
+        let bytes = body_bytes(&request);
         let mut begun = self.begin(bytes);
         // No copy rescues a part from a machine that takes connections and answers nothing.
-        if is_of_parts(&request) && self.addresses.load(Relaxed) > 1 {
+        if has_no_rescue(&request) && self.addresses.load(Relaxed) > 1 {
             for _ in 0..MOST_PROBES {
                 if begun.peer.answers(&request).await {
                     break;
                 }
                 begun.outcome = Some(false);
                 drop(begun);
-                begun = self.begin(bytes);
+                begun = self.begin_at_one_that_answered(bytes).unwrap_or_else(|| self.begin(bytes));
             }
         }
         let reply = begun.peer.client.execute(request).await;

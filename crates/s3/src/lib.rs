@@ -20,8 +20,11 @@ mod missing;
 #[cfg(test)]
 mod mock;
 mod place;
+mod presigned;
+mod progress;
 mod race;
 mod read;
+mod sender;
 mod signed_urls;
 mod stall;
 mod throttle;
@@ -51,6 +54,7 @@ pub use self::etags::{hash_in_etag, matches_etag};
 pub use self::list::list;
 pub use self::missing::{WITNESS, get, is_listed};
 pub use self::place::Place;
+pub use self::presigned::{Answer, Presigned};
 pub use self::race::Racer;
 pub use self::read::read_range;
 pub use self::signed_urls::{ACCEPTS_SIGNED_URL, READ_CONDITIONS};
@@ -146,7 +150,11 @@ fn client(access: &StoreAccess, bucket: &str, retry: RetryConfig) -> Result<Amaz
         .with_unsigned_payload(true)
         .with_conditional_put(S3ConditionalPut::ETagMatch)
         .build()
-        .map_err(|error| Problem::invalid(format!("cannot set up the store's client: {error}")))
+        .map_err(unusable_client)
+}
+
+fn unusable_client(error: object_store::Error) -> Problem {
+    Problem::invalid(format!("cannot set up the store's client: {error}"))
 }
 
 fn parse_endpoint(text: &str) -> Result<Url, Problem> {

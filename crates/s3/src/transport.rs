@@ -4,6 +4,8 @@
 //! answer counts. So a store that is merely slow still works. Any write may arrive twice or late
 //! as it is, since a reply can be lost; `journal/late-requests.md` says why each is safe.
 //!
+//! A request is given up only once it has stopped moving.
+//!
 //! A part or a completion is never copied, and is sent again only after a definite refusal. MinIO
 //! deletes a part before it stores its second copy, even under an upload that is being completed. Only
 //! a store that has named itself as one that replaces a part in one step gets it again after any fault.
@@ -18,28 +20,24 @@ use futures::stream::FuturesUnordered;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
-    HttpResponseBody, HttpService,
+    HttpResponseBody, HttpService, ReqwestConnector,
 };
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::create::Raced;
 use crate::delays::Stopwatch;
 use crate::error::{ErrorKind, is_definite, is_spoiled_in_transit};
 use crate::hedge::{Hedging, Rescue};
+use crate::progress::{SILENCE, Uploads};
 use crate::read::Resumed;
+use crate::sender::{Streamed, body_bytes};
 use crate::stall::{Latency, Read, WatchedBody, listen_for};
 use crate::throttle::{Prefix, Throttle};
+use crate::{balance, sender};
 
-/// A large read may take as long as it keeps moving.
-const SILENCE: Duration = Duration::from_secs(30);
-/// MinIO waits 30 s for a machine that hangs, on every read, and then answers from the others.
-const SILENCE_OF_A_SCAN: Duration = Duration::from_secs(40);
-/// An upload that is slower than this many bytes a second counts as stuck.
-const SLOWEST_UPLOAD: usize = 64 << 10;
-/// Only a backstop. The HTTP client's read timeout counts the time to send the body, so each upload
-/// has its own, shorter deadline.
-const LONGEST_UPLOAD: Duration = Duration::from_hours(1);
+/// A body of this size takes a time of its own to send.
+const LARGE_UPLOAD_BYTES: u64 = 64 << 10;
 /// How many copies of a small request may follow it, each after twice the wait.
 const SMALL_HEDGES: u32 = 3;
 /// How often a stalled request asks whether the budget has a copy for it.
@@ -71,6 +69,25 @@ impl Connector {
         Self { bucket_path_len: base.parse().map_or(0, path_len) }
     }
 
+    /// The client keeps its count of the store's `addresses` there.
+    pub(crate) fn open(
+        self,
+        options: &ClientOptions,
+        addresses: &Arc<AtomicUsize>,
+    ) -> object_store::Result<HttpClient> {
+        let reads = || {
+            let options = options.clone().with_read_timeout(SILENCE);
+            balance::connect(Arc::clone(addresses), move |resolver| {
+                ReqwestConnector::default().connect(&options.clone().with_dns_resolver(resolver))
+            })
+        };
+        let for_uploads = options.clone();
+        let uploads = balance::connect(Arc::clone(addresses), move |resolver| {
+            sender::connect(&for_uploads, resolver)
+        });
+        Ok(HttpClient::new(Transport::new(self, [reads()?, reads()?, uploads?])))
+    }
+
     fn prefix_of(self, request: &HttpRequest) -> Prefix {
         let key = request.uri().path().get(self.bucket_path_len..).unwrap_or_default();
         Prefix::of(request.method().is_safe(), key)
@@ -79,13 +96,7 @@ impl Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let addresses = Arc::new(AtomicUsize::new(1));
-        let connect = |wait| {
-            crate::balance::connect(options.clone().with_read_timeout(wait), Arc::clone(&addresses))
-        };
-        let clients =
-            [connect(SILENCE_OF_A_SCAN)?, connect(SILENCE_OF_A_SCAN)?, connect(LONGEST_UPLOAD)?];
-        Ok(HttpClient::new(Transport::new(*self, clients)))
+        self.open(options, &Arc::new(AtomicUsize::new(1)))
     }
 }
 
@@ -95,6 +106,7 @@ struct Transport {
     small_reads: HttpClient,
     large_reads: HttpClient,
     uploads: HttpClient,
+    under_way: Uploads,
     latency: Arc<Latency>,
     hedging: Arc<Hedging>,
     /// Copies of large uploads would clog a slow line, so there is one at a time.
@@ -113,7 +125,7 @@ impl HttpService for Transport {
         }
         let prefix = self.connector.prefix_of(&request);
         let sent_at = self.throttle.wait_for_turn(&prefix).await;
-        let uploaded = (request.method() == "PUT").then(|| request.body().content_length() as u64);
+        let uploaded = (request.method() == "PUT").then(|| body_bytes(&request));
         let transfer = uploaded.or(range_bytes(&request)).map(Stopwatch::begin);
         let mut reply = self.send_hedged(&request).await.map_err(|error| match error.kind() {
             HttpErrorKind::Connect => error,
@@ -164,6 +176,7 @@ impl Transport {
             small_reads,
             large_reads,
             uploads,
+            under_way: Uploads::default(),
             latency: Arc::default(),
             hedging: Arc::default(),
             upload_hedges: Semaphore::new(1),
@@ -173,14 +186,19 @@ impl Transport {
     }
 
     async fn send_hedged(&self, request: &HttpRequest) -> Result<HttpResponse, HttpError> {
-        let bytes = request.body().content_length();
-        let sending = Duration::from_secs((bytes / SLOWEST_UPLOAD) as u64);
-        let upload = (!sending.is_zero()).then_some(bytes);
-        let is_of_a_scan = request.extensions().get::<Resumed>().is_some();
-        let silence = if is_of_a_scan { SILENCE_OF_A_SCAN } else { SILENCE };
-        let mut deadline = Instant::now() + silence + sending;
+        let bytes = body_bytes(request);
+        let upload = (bytes >= LARGE_UPLOAD_BYTES).then_some(bytes as usize);
+        let watched = (bytes > 0).then(|| self.under_way.begin(bytes));
+        let mut stuck = std::pin::pin!(async {
+            match &watched {
+                Some(upload) => upload.stuck().await,
+                None => sleep(SILENCE).await,
+            }
+        });
         let send = async |rescue: Option<Rescue>| {
-            let reply = self.send(request.clone(), upload).await;
+            let mut request = request.clone();
+            watched.as_ref().map(|it| request.extensions_mut().insert(it.progress.clone()));
+            let reply = self.send(request, upload).await;
             // The first copy that ends drops the others, so this one has gained.
             if let Some(rescue) = rescue.filter(|_| reply.is_ok()) {
                 self.hedging.refund(rescue);
@@ -190,8 +208,7 @@ impl Transport {
         let mut copies = FuturesUnordered::from_iter([send(None)]);
         let rescue = Rescue::of(upload.is_some() || range_bytes(request) > Some(SMALL_READ_BYTES));
         let (mut hedges, mut _permit) = (0, None);
-        let goes_alone = is_of_parts(request) || request.extensions().get::<Raced>().is_some();
-        let most_hedges = if goes_alone { 0 } else { upload.map_or(SMALL_HEDGES, |_| 1) };
+        let most_hedges = if goes_alone(request) { 0 } else { upload.map_or(SMALL_HEDGES, |_| 1) };
         let late_after = self.hedging.late_after().filter(|_| request.method().is_safe());
         let late_after = late_after.map(|it| it.max(self.latency.long_gap()));
         let mut late_after = late_after.filter(|it| *it < self.latency.patience(upload));
@@ -209,21 +226,21 @@ impl Transport {
             };
             tokio::select! {
                 biased;
-                Some(reply) = copies.next() => return reply,
+                Some(reply) = copies.next() => {
+                    watched.iter().filter(|_| reply.is_ok()).for_each(|it| it.note_answered());
+                    return reply;
+                }
                 () = listen_for(late_after.unwrap_or_default()), if late_after.is_some() => {
                     late_after = None;
                     if self.hedging.spend() {
                         copies.push(send(None));
-                        deadline += sending;
                     }
                 }
                 permit = stalled, if hedges < most_hedges => {
                     copies.push(send(Some(rescue)));
                     (hedges, _permit) = (hedges + 1, permit);
-                    // The two share the line.
-                    deadline += sending;
                 }
-                () = sleep_until(deadline) => {
+                () = &mut stuck => {
                     let cause = "the store did not answer in time".into();
                     return Err(HttpError::new_boxed(HttpErrorKind::Timeout, cause));
                 }
@@ -236,9 +253,10 @@ impl Transport {
         request: HttpRequest,
         upload: Option<usize>,
     ) -> Result<HttpResponse, HttpError> {
-        let client = match (upload, range_bytes(&request)) {
-            (Some(_), _) if request.method() == "PUT" => &self.uploads,
-            (_, Some(bytes)) if bytes > SMALL_READ_BYTES => &self.large_reads,
+        let is_upload = request.method() == "PUT" && (upload.is_some() || goes_alone(&request));
+        let client = match range_bytes(&request) {
+            _ if is_upload => &self.uploads,
+            Some(bytes) if bytes > SMALL_READ_BYTES => &self.large_reads,
             _ => &self.small_reads,
         };
         let (began, method) = (Instant::now(), request.method().clone());
@@ -299,8 +317,18 @@ impl Transport {
     }
 }
 
+/// Whether no copy of it may be sent.
+fn goes_alone(request: &HttpRequest) -> bool {
+    has_no_rescue(request) || request.extensions().get::<Raced>().is_some()
+}
+
+/// Whether none is sent under another key either.
+pub fn has_no_rescue(request: &HttpRequest) -> bool {
+    is_of_parts(request) || request.extensions().get::<Streamed>().is_some()
+}
+
 /// Whether this is a part of an upload, or its completion.
-pub fn is_of_parts(request: &HttpRequest) -> bool {
+fn is_of_parts(request: &HttpRequest) -> bool {
     let mut query = request.uri().query().unwrap_or_default().split('&');
     matches!(request.method().as_str(), "PUT" | "POST")
         && query.any(|pair| pair.starts_with("uploadId="))

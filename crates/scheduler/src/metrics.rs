@@ -88,7 +88,7 @@ impl Metrics {
             self.waiting_tasks,
         );
         registry.register("wanted_slots", "Slots that would have work now", self.wanted_slots);
-        let meaning = "The input that may be under way while the store is the limit, or else 0";
+        let meaning = "The bytes that may be under way while the store is the limit, or else 0";
         registry.register("store_window_bytes", meaning, self.store_window);
         registry.register("scheduler_rare_paths", "Unusual events, by name", self.rare_paths);
     }

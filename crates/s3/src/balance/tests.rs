@@ -149,3 +149,17 @@ fn each_turn_leads_with_its_own_address_however_they_are_listed() {
     assert!(orders.iter().all(|it| it.iter().sorted().eq(&listed)));
     assert_eq!(rotation(3).arrange(listed.into_iter().rev().collect()), orders[3]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_part_goes_to_a_hung_machine_among_so_few_that_each_trade_brings_it_back() {
+    for (machines, hung) in [(2, 0), (2, 1), (3, 0), (3, 1), (3, 2), (4, 3)] {
+        let store =
+            Store::of((0..machines).map(|it| (if it == hung { NEVER_MS } else { 500 }, 200)));
+        for _ in 0..50 {
+            let mut part = HttpRequest::new(vec![0; 1 << 20].into());
+            *part.method_mut() = "PUT".parse().unwrap();
+            *part.uri_mut() = "https://store.test/key?uploadId=1".parse().unwrap();
+            timeout(Duration::from_secs(30), store.balancer.call(part)).await.unwrap().unwrap();
+        }
+    }
+}

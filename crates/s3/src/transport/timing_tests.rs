@@ -169,3 +169,66 @@ async fn bodies_that_all_queue_on_a_full_line_are_not_given_up() {
     let given_up = reads.filter(|it| std::future::ready(it.is_err())).count().await;
     assert!(given_up <= 12, "{given_up}");
 }
+
+/// Takes a piece of each upload at this interval, and answers after so many.
+#[derive(Debug)]
+struct SlowLine(Duration, u32);
+
+#[async_trait::async_trait]
+impl HttpService for SlowLine {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        for _ in 0..self.1 {
+            sleep(self.0).await;
+            request.extensions().get::<crate::progress::Progress>().unwrap().note();
+        }
+        Ok(reply(200))
+    }
+}
+
+fn on_a_slow_line(seconds: u64, pieces: u32) -> HttpClient {
+    around(HttpClient::new(SlowLine(Duration::from_secs(seconds), pieces)))
+}
+
+fn upload(bytes: usize) -> HttpRequest {
+    let mut upload = request("PUT").map(|_| vec![0; bytes].into());
+    upload.extensions_mut().insert(Raced);
+    upload
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_waited_for_while_it_moves_but_not_for_ever() {
+    on_a_slow_line(30, 20).execute(upload(2 << 20)).await.unwrap();
+    for (seconds, given_up_after) in [(30, 1200 + 512), (3600, 40 + 32)] {
+        let began = Instant::now();
+        let error = on_a_slow_line(seconds, u32::MAX).execute(upload(2 << 20)).await.unwrap_err();
+        assert_eq!(error.kind(), HttpErrorKind::Timeout);
+        assert_eq!(began.elapsed().as_secs(), given_up_after);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_that_queue_in_buffers_together_are_waited_for_and_longer_after_each_miss() {
+    for (files, bytes, seconds, misses) in
+        [(12, 500_000, 100, 0), (100, 40_000, 90, 0), (12, 500_000, 300, 2)]
+    {
+        let line = on_a_slow_line(seconds, 1);
+        for round in 0..=misses {
+            let ends = futures::future::join_all((0..files).map(|_| line.execute(upload(bytes))));
+            assert!(
+                ends.await.iter().all(|it| it.is_ok() == (round == misses)),
+                "{files}, {round}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_read_outwaits_a_store_that_first_waits_30_seconds_for_one_of_its_machines() {
+    let store = crate::mock::client(async |_| {
+        sleep(Duration::from_secs(31)).await;
+        let mut reply = reply(200);
+        reply.headers_mut().insert("content-length", 0.into());
+        reply
+    });
+    object_store::ObjectStoreExt::get(&store, &"hint".into()).await.unwrap();
+}

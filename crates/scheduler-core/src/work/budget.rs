@@ -16,7 +16,7 @@ use super::window::{Held, LEAST_BYTES, Window};
 use crate::Scheduler;
 use crate::run::Run;
 
-/// A task streams, so no more of it than this is under way at once.
+/// A task streams, so no more of its input than this, or of its output, is under way at once.
 const MOST_TASK_BYTES: u64 = 32_000_000;
 /// The small runs' share is this part of the store's window, and at least this many bytes.
 const SMALL_PART: f64 = 0.25;
@@ -124,7 +124,7 @@ impl Scheduler {
         run.seat.is_none_or(|seat| self.fleet.budget.has_room(seat.group, run.is_small()))
     }
 
-    /// The input that may be under way, if the store is the limit.
+    /// The input and output that may be under way, if the store is the limit.
     pub fn store_window_bytes(&self) -> Option<f64> {
         let Budget { store, scans, .. } = &self.fleet.budget;
         let of_scans = || scans.values().filter_map(|it| it.window.bytes()).reduce(f64::add);
@@ -135,7 +135,13 @@ impl Scheduler {
         let task = &self.fleet.tasks[&id];
         let run = &self.runs[&task.jobs[0].run];
         let Some((seat, inputs)) = run.seat.zip(run.inputs.as_ref()) else { return };
-        let bytes = (inputs.weight_of(task.part()) as u64).min(MOST_TASK_BYTES);
+        // Its runs share their input, and each writes its own output.
+        let outputs =
+            task.jobs.iter().map(|job| &self.runs[&job.run]).filter_map(|run| {
+                run.record.output_of(run.inputs.as_ref()?.weight_of(task.part()))
+            });
+        let moved = [inputs.weight_of(task.part()), outputs.sum()];
+        let bytes = moved.into_iter().map(|it| (it as u64).min(MOST_TASK_BYTES)).sum();
         let is_small = task.jobs.iter().all(|job| self.runs[&job.run].is_small());
         let budget = &mut self.fleet.budget;
         budget.tasks.insert(id, Load { scan: seat.group, is_small, bytes, counts: false });

@@ -39,6 +39,9 @@ pub(crate) struct TrackRecord {
     results: u64,
     cost_ms: f64,
     weight: f64,
+    /// What its latest results wrote and read, in bytes.
+    written: f64,
+    written_from: f64,
     /// The median bundle's.
     pub(super) ordinary_weight: f64,
     pub weight_left: u64,
@@ -66,6 +69,8 @@ impl TrackRecord {
             results: 0,
             cost_ms: 0.0,
             weight: 0.0,
+            written: 0.0,
+            written_from: 0.0,
             ordinary_weight: 0.0,
             weight_left: 0,
             computing: Meter::new(now),
@@ -96,6 +101,17 @@ impl TrackRecord {
     /// One stage's costs say nothing of the next one's.
     pub(super) fn forget_costs(&mut self) {
         (self.results, self.cost_ms, self.weight) = (0, 0.0, 0.0);
+        (self.written, self.written_from) = (0.0, 0.0);
+    }
+
+    pub(super) fn learn_output(&mut self, bytes: u64, weight: f64) {
+        self.written = self.written * COST_MEMORY + bytes as f64;
+        self.written_from = self.written_from * COST_MEMORY + weight;
+    }
+
+    /// The bytes that it would write for so much input. None before its first result.
+    pub(super) fn output_of(&self, weight: f64) -> Option<f64> {
+        (self.written_from > 0.0).then(|| weight * self.written / self.written_from)
     }
 
     pub fn forget_failures(&mut self) {

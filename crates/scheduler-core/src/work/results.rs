@@ -98,6 +98,10 @@ impl Scheduler {
         work.bytes_written += bytes_written;
         work.redone_ms += if is_ignored { cost_ms } else { 0 };
         run.cost_changed = true;
+        let part = Part { bundle: id.bundle, span, by_blocks };
+        if let Some(inputs) = &run.inputs {
+            run.record.learn_output(bytes_written, inputs.weight_of(part));
+        }
         let attempts = &mut run.job_mut(id.bundle).attempts;
         *attempts = (*attempts).max(1);
         self.fleet
@@ -122,12 +126,7 @@ impl Scheduler {
                 self.wait_for_sharers(&id);
             }
         }
-        self.learn_cost(
-            &id,
-            Part { bundle: id.bundle, span, by_blocks },
-            cost_ms,
-            reported_all == Some(false),
-        );
+        self.learn_cost(&id, part, cost_ms, reported_all == Some(false));
         self.note_success(&id);
         if id.bundle.as_partial().is_some() {
             self.on_partial(&id.run, id.bundle);

@@ -1,4 +1,4 @@
-//! How many bytes of input may be under way: as few as keep the store moving all that it can.
+//! How many bytes may be under way: as few as keep the store moving all that it can.
 //!
 //! Past that knee, more transfers only lengthen the store's queue, in which small runs and the state
 //! wait too. A delay only suggests a queue, since the store may be distant, partly sick, or busy for

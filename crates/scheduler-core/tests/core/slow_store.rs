@@ -144,3 +144,12 @@ fn on_a_slow_store_few_tasks_are_cut_for_a_small_run() {
     };
     assert!(cuts(0) >= 15 && cuts(2_000_000) <= 4, "{}, {}", cuts(0), cuts(2_000_000));
 }
+
+#[test]
+fn a_task_is_charged_for_what_its_runs_write() {
+    let (mut world, all) = (World::new(Config::default(), 8, 8, vec![30; 3000]), 0..3000);
+    (world.functions.first_step, world.functions.written_per_row) = (Some(1), 150_000);
+    world.submit(Ask::new("wide"));
+    let [tasks] = settle(&mut world, all.clone(), [all]);
+    assert!((2.5..12.0).contains(&tasks), "{tasks}");
+}

@@ -11,9 +11,9 @@ use std::iter::zip;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::time::Duration;
 
 use backon::{ExponentialBuilder, Retryable};
+use futures::TryStreamExt;
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
@@ -25,9 +25,8 @@ use rebundle_model::inspection::FileId;
 use rebundle_model::layout::{Digest, UPLOAD_PLACES, UploadKey};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, ProblemKind};
-use rebundle_s3::{Checksummer, ErrorKind};
+use rebundle_s3::{Answer, Checksummer, ErrorKind, Presigned};
 use rebundle_sources::File;
-use reqwest::header::{CONTENT_LENGTH, ETAG};
 
 use super::Place;
 use crate::steps::{Progress, concurrently};
@@ -37,10 +36,6 @@ use crate::stores::{Content, pieces, store_problem};
 pub const MAX_UPLOAD_BYTES: u64 = 5 << 30;
 /// Signed addresses expire, so they are asked for shortly before they are used.
 const FILES_PER_REQUEST: usize = 500;
-/// An upload may take this long, and a second more for each [`SLOWEST_UPLOAD`] bytes. That is
-/// little, since many share the line.
-const ANSWER_TIME: Duration = Duration::from_secs(60);
-const SLOWEST_UPLOAD: u64 = 4 << 10;
 /// How many keys one import tries a file under.
 const TRIES: usize = 8;
 
@@ -125,13 +120,10 @@ impl<'a> Uploads<'a> {
         place: Place<'a>,
         landed: impl Iterator<Item = &'b FileId>,
     ) -> anyhow::Result<Self> {
-        let (connection, access) = (client.connection(), &client.connection().store);
+        let access = &client.connection().store;
         let landed = landed.filter(|[bucket, ..]| *bucket == access.bucket);
         let uploader = Uploader {
-            http: rebundle_client::http_client(
-                &access.endpoint,
-                connection.ca_certificate.as_deref(),
-            )?,
+            http: Presigned::new(&access.endpoint)?,
             store: Box::new(rebundle_s3::connect(access)?),
             bucket: access.bucket.clone(),
             registered: place.listed.clone(),
@@ -220,7 +212,7 @@ enum Put {
 }
 
 struct Uploader {
-    http: reqwest::Client,
+    http: Presigned,
     store: Box<dyn ObjectStore>,
     bucket: String,
     /// The keys of the source's current version.
@@ -309,21 +301,14 @@ impl Uploader {
         let path = Path::parse(&local.file.key).expect("the key came from a path");
         let unchanged = || GetOptions::new().with_if_match(Some(&local.file.etag));
         let body = local.store.get_opts(&path, unchanged()).await.map_err(store_problem)?;
-        let request = self.http.put(&to.url).header(CONTENT_LENGTH, local.file.bytes);
-        let sent = (to.headers.iter().fold(request, |it, (name, value)| it.header(name, value)))
-            .body(reqwest::Body::wrap_stream(pieces(body)))
-            .timeout(ANSWER_TIME + Duration::from_secs(local.file.bytes / SLOWEST_UPLOAD))
-            .send()
-            .await;
-        let reply = sent.map_err(|error| {
-            // The address holds a signature.
-            let cause = anyhow::Error::from(error.without_url());
-            Problem::unavailable(format!("cannot upload /{path}: {cause:#}"))
-        })?;
+        let body = pieces(body).map_err(std::io::Error::other);
+        let sent = self.http.put(&to.url, &to.headers, local.file.bytes, body).await;
         // An extractor may still be writing into the folder.
         local.store.get_opts(&path, unchanged().with_head(true)).await.map_err(store_problem)?;
-        if !reply.status().is_success() {
-            let (status, body) = (reply.status().as_u16(), reply.text().await.unwrap_or_default());
+        let Answer { status, etag, body } = sent.map_err(|error| {
+            Problem::unavailable(format!("cannot upload /{path}: {:#}", anyhow::Error::from(error)))
+        })?;
+        if !(200..300).contains(&status) {
             let cause = rebundle_s3::cause_of_answer(status, &body);
             let message = format!("cannot upload /{path}: the store answered {cause}");
             return match ErrorKind::of_answer(status, &body) {
@@ -333,14 +318,15 @@ impl Uploader {
                 _ => Err(Problem::unavailable(message)),
             };
         }
-        let etag = reply.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
         let no_etag = || Problem::unavailable(format!("the store gave no ETag for /{path}"));
-        etag.map(|etag| Put::Stored { etag: etag.to_owned() }).ok_or_else(no_etag)
+        etag.map(|etag| Put::Stored { etag }).ok_or_else(no_etag)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use object_store::local::LocalFileSystem;
     use object_store::memory::InMemory;
     use rebundle_model::BundleId;
@@ -355,7 +341,7 @@ mod tests {
         // No file can have so long a name, so every lookup fails.
         let (store, key) = (Box::new(LocalFileSystem::new()), "k".repeat(300));
         let (url, blocks) = ("http://127.0.0.1".to_owned(), BundleId(0).blocks());
-        let http = rebundle_client::http_client(&url, None).unwrap();
+        let http = Presigned::new(&url).unwrap();
         let uploader = Arc::new(Uploader {
             http,
             store,
@@ -386,7 +372,7 @@ mod tests {
 
     #[tokio::test]
     async fn an_upload_to_a_silent_store_fails_after_a_time_that_grows_with_its_size() {
-        let (disk, bytes) = (Arc::new(InMemory::new()), 600 * SLOWEST_UPLOAD);
+        let (disk, bytes) = (Arc::new(InMemory::new()), 2 << 20);
         let put = disk.put(&"a".into(), vec![0; bytes as usize].into()).await.unwrap();
         let (etag, blocks) = (put.e_tag.unwrap(), BundleId(0).blocks());
         let file = SourceFile {
@@ -402,7 +388,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let uploader = Uploader {
-            http: rebundle_client::http_client(&url, None).unwrap(),
+            http: Presigned::new(&url).unwrap(),
             store: Box::new(InMemory::new()),
             bucket: String::new(),
             registered: HashSet::new(),
@@ -421,6 +407,7 @@ mod tests {
         let upload = timeout(Duration::from_hours(1), uploader.put(&local, &to));
         let (outcome, _still_open) = tokio::join!(upload, silent_store);
         assert_eq!(outcome.expect("it has a deadline").unwrap_err().kind, ProblemKind::Unavailable);
-        assert!(began.elapsed() >= ANSWER_TIME + Duration::from_secs(600));
+        assert!(began.elapsed() >= Duration::from_secs(40 + 32));
+        assert!(began.elapsed() < Duration::from_mins(5));
     }
 }

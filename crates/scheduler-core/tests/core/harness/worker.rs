@@ -42,6 +42,8 @@ pub struct Functions {
     pub fate: Box<Fate>,
     /// Whether a job copies its rows, or gives none.
     pub gives_rows: Box<dyn Fn(&JobId) -> bool>,
+    /// A file has at least one byte.
+    pub written_per_row: u64,
     /// What each row adds to a digest, if results have any. A stored row adds 1.
     pub row_digest: Option<u128>,
 }
@@ -59,6 +61,7 @@ impl Default for Functions {
             transfer_bytes: Box::new(|_| 0),
             fate: Box::new(|_, _| None),
             gives_rows: Box::new(|_| true),
+            written_per_row: 0,
             row_digest: None,
         }
     }
@@ -319,7 +322,7 @@ impl Worker {
             let folder = layout::attempt(self.plans[&attempt.job.run].target, &attempt);
             let file = DataFile {
                 key: format!("{folder}/{}-{}.parquet", row_at(span.start), row_at(span.end)),
-                bytes: 1,
+                bytes: (rows * functions.written_per_row).max(1),
                 rows,
                 checksum: "0".repeat(16),
                 footer_crc: None,
