@@ -127,11 +127,17 @@ impl Folder {
     }
 
     pub async fn newest(&self) -> Result<Newest> {
-        let (listed, hinted) = tokio::join!(self.list(), self.hint());
-        let ((listed, _), hinted) = (listed?, hinted.map(Option::unwrap_or_default).ok());
+        let listed = async {
+            let generation = self.last_generation().await?;
+            Ok::<_, rebundle_model::Problem>((generation, self.document(generation).await))
+        };
+        let (listed, hinted) = tokio::join!(listed, self.hint());
+        let ((listed, document), hinted) = (listed?, hinted.map(Option::unwrap_or_default).ok());
         let generation = listed.max(hinted.unwrap_or_default());
         let is_published = hinted == Some(generation);
-        let stored = match self.document(generation).await {
+        let document =
+            if generation == listed { document } else { self.document(generation).await };
+        let stored = match document {
             Err(_) if !is_published => None,
             stored => stored?,
         };

@@ -61,12 +61,23 @@ impl History {
         (self.finished.len() + INTERIM_SNAPSHOTS) as u64 * BYTES_PER_SNAPSHOT
     }
 
-    /// Whether `document` is new enough, and lists no snapshot whose files may be gone.
-    pub fn is_told_by(&self, document: Option<&Document>, need: Need) -> bool {
-        let due = match &self.table.kind {
+    pub fn version_for(&self, need: Need) -> TableVersion {
+        match &self.table.kind {
             TableKind::Target(target) if need == Need::Due => target.due,
             TableKind::Target(_) | TableKind::Imported(_) => self.table.version,
-        };
+        }
+    }
+
+    /// Of all that [`Self::is_told_by`] goes by.
+    pub fn digest(&self) -> u128 {
+        let runs = Vec::from_iter(self.finished.iter().map(|it| (it.run.as_str(), it.version)));
+        let facts = (self.table.version, self.table.oldest, runs, self.stage_tag());
+        xxhash_rust::xxh3::xxh3_128(format!("{facts:?}").as_bytes())
+    }
+
+    /// Whether `document` is new enough, and lists no snapshot whose files may be gone.
+    pub fn is_told_by(&self, document: Option<&Document>, need: Need) -> bool {
+        let due = self.version_for(need);
         let Some(Document { last_sequence_number, snapshots, refs, .. }) = document else {
             return need == Need::Due && due == TableVersion::default();
         };

@@ -11,6 +11,7 @@ mod external;
 mod folder;
 mod history;
 mod manifests;
+mod published;
 mod rest;
 mod schema;
 mod standby;

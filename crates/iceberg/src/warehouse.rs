@@ -15,6 +15,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::folder::{Folder, Generation, Integrity, Newest, Stored};
 use crate::history::{History, Need};
+use crate::published::Published;
 use crate::{Moment, Source, failed};
 
 /// Tables share these locks.
@@ -28,6 +29,8 @@ const FILES_AT_ONCE: u32 = 500_000;
 /// How long a replaced `metadata.json` stays usable, unless its data files go sooner.
 const GRACE: Duration = Duration::from_secs(3600);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// How long the store has to show that a table's metadata is still there, before memory answers.
+const READ_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What a new generation takes from the last.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,6 +50,7 @@ struct Inner {
     writers: [tokio::sync::Mutex<()>; WRITERS],
     large_writer: tokio::sync::Mutex<()>,
     files: Semaphore,
+    published: Published,
     /// Tables whose due version may not be in their metadata yet.
     due: Mutex<BTreeSet<TableId>>,
     became_due: Notify,
@@ -68,6 +72,7 @@ impl Warehouse {
             writers: Default::default(),
             large_writer: Default::default(),
             files: Semaphore::new(FILES_AT_ONCE as usize),
+            published: Published::default(),
             due: Mutex::default(),
             became_due: Notify::new(),
             changed: Notify::new(),
@@ -129,7 +134,9 @@ impl Warehouse {
                 .await
         };
         // One table's trouble must not keep the store from being collected.
-        for (table, problem) in for_each(targets(moment).await?, tidy).await {
+        let targets = targets(moment).await?;
+        self.0.published.keep_only(&targets);
+        for (table, problem) in for_each(targets, tidy).await {
             tracing::warn!(%table, %problem, "cannot tidy the metadata");
         }
         Ok(())
@@ -138,14 +145,27 @@ impl Warehouse {
     /// Where a reader finds a target without the catalog, once every commit so far is there.
     pub async fn locate(&self, table: TableId) -> Result<IcebergLocation> {
         let history = history_of(&self.moment().await?, table).await?;
-        let stored = match history {
-            Some(history) => self.update(history, Need::EveryCommit).await?,
+        let metadata_location = match history {
+            Some(history) => self.url_of(history).await?,
             None => None,
         };
-        Ok(IcebergLocation {
-            location: self.folder(table).table_location(),
-            metadata_location: stored.map(|stored| stored.url),
-        })
+        Ok(IcebergLocation { location: self.folder(table).table_location(), metadata_location })
+    }
+
+    async fn url_of(&self, history: History) -> Result<Option<String>> {
+        let (table, digest) = (history.table.id, history.digest());
+        let remembered = async {
+            loop {
+                tokio::time::sleep(READ_PATIENCE).await;
+                if let Some(url) = self.0.published.url_for(table, digest) {
+                    return url;
+                }
+            }
+        };
+        tokio::select! {
+            stored = self.update(history, Need::EveryCommit) => Ok(stored?.map(|it| it.url)),
+            url = remembered => Ok(Some(url)),
+        }
     }
 
     /// Reads all of a target's metadata. If some is lost or damaged, writes it anew and says so.
@@ -205,7 +225,10 @@ impl Warehouse {
     }
 
     async fn update(&self, wanted: History, need: Need) -> Result<Option<Stored>> {
-        let published = self.folder(wanted.table.id).published().await;
+        let published = match self.0.published.is_behind(&wanted, need) {
+            true => None,
+            false => self.folder(wanted.table.id).published().await,
+        };
         if published.is_some() && self.tells(published.as_ref(), &wanted, need).await? {
             return Ok(published);
         }
@@ -247,6 +270,7 @@ impl Warehouse {
             if let Some(stored) =
                 folder.append(generation.next(), document.derived_from(state)).await?
             {
+                self.0.published.note(&stored, &history);
                 return Ok(Some(stored));
             }
         }
@@ -255,7 +279,11 @@ impl Warehouse {
 
     async fn tells(&self, stored: Option<&Stored>, wanted: &History, need: Need) -> Result<bool> {
         let document = stored.map(|it| &it.document);
-        Ok(wanted.is_told_by(document, need) && !self.is_forgotten(stored).await?)
+        let tells = wanted.is_told_by(document, need) && !self.is_forgotten(stored).await?;
+        if let Some(stored) = stored.filter(|_| tells) {
+            self.0.published.note(stored, wanted);
+        }
+        Ok(tells)
     }
 
     async fn is_forgotten(&self, stored: Option<&Stored>) -> Result<bool> {

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod late_counts;
+mod slow_store;
 mod spares;
 
 use std::sync::Arc;
