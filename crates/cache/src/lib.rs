@@ -12,8 +12,9 @@ mod room;
 
 use std::fs::File;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use rebundle_model::table::SourceFile;
@@ -63,9 +64,27 @@ pub struct Entry {
     cache: Cache,
     layout: Layout,
     /// Opened before anything is fetched, so that no write that is under way can undo [`forget`].
-    file: Arc<std::sync::OnceLock<Option<File>>>,
+    file: Arc<Mutex<Opened>>,
     /// The store has given this scan some of that version.
     is_current: OnceCell<()>,
+}
+
+#[derive(Default)]
+enum Opened {
+    #[default]
+    NotYet,
+    Open(File),
+    Gone,
+}
+
+impl Opened {
+    /// An evicted file is closed, since it would otherwise keep its room, and grow where no bound sees it.
+    fn if_kept(&mut self) -> Option<&File> {
+        if matches!(self, Self::Open(file) if !file.metadata().is_ok_and(|it| it.nlink() > 0)) {
+            *self = Self::Gone;
+        }
+        if let Self::Open(file) = self { Some(file) } else { None }
+    }
 }
 
 impl Entry {
@@ -98,8 +117,12 @@ impl Entry {
         let (folder, layout, file) = (self.cache.folder.clone(), self.layout, self.file.clone());
         let bytes = blocks.end - blocks.start;
         let look = move || {
-            let file = file.get_or_init(|| layout.open(&folder, room::is_left(&folder)).ok());
-            Some(layout.read(file.as_ref()?, blocks).unwrap_or(Found::Nothing))
+            let mut file = file.lock().expect("no holder panics");
+            if matches!(*file, Opened::NotYet) {
+                *file =
+                    layout.open(&folder, room::is_left(&folder)).map_or(Opened::Gone, Opened::Open);
+            }
+            Some(layout.read(file.if_kept()?, blocks).unwrap_or(Found::Nothing))
         };
         self.cache.disk.read(bytes, look).await?
     }
@@ -115,7 +138,7 @@ impl Entry {
         let (folder, layout, file) = (self.cache.folder.clone(), self.layout, self.file.clone());
         let bytes = fetched.clone();
         self.cache.disk.write(bytes.len(), move || {
-            if let Some(Some(file)) = file.get()
+            if let Some(file) = file.lock().expect("no holder panics").if_kept()
                 && room::take(&folder, Layout::room_for(bytes.len()))
             {
                 let _is_a_miss_at_worst = layout.write(file, blocks.start, &bytes);

@@ -172,3 +172,21 @@ async fn a_disk_that_hangs_is_passed_over() {
     }
     assert!(began.elapsed() < Duration::from_secs(1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_evicted_during_its_scan_is_let_go_and_takes_no_more_room() {
+    let (world, object, _clock) = (World::new(64 << 20), object("a", "1"), hold_the_clock());
+    let entry = world.cache.entry(&object.0).unwrap();
+    let read = async |range: Range<u64>| {
+        let fetch =
+            async |it: Range<u64>| Ok::<_, ()>(object.1.slice(it.start as usize..it.end as usize));
+        assert_eq!(entry.read(range.clone(), &fetch).await, fetch(range).await);
+        world.cache.disk.finish();
+        room::left(world.folder.path())
+    };
+    let left = read(0..4096).await;
+    fs::remove_file(world.path(&object)).unwrap();
+    assert_eq!(read(4096..BYTES).await, left);
+    let open = fs::read_dir("/proc/self/fd").unwrap().flat_map(|it| fs::read_link(it?.path()));
+    assert_eq!(open.filter(|it| it.starts_with(world.folder.path())).count(), 0);
+}

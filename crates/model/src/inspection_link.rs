@@ -101,4 +101,6 @@ pub enum Inspected {
     Answered(Result<Encoded, Problem>),
     /// Its process ended without an answer. This is the problem, if that keeps happening.
     Crashed(Problem),
+    /// The worker's own fault, as of its disk. This is the problem, if every worker has one.
+    Unfit(Problem),
 }

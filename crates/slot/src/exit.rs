@@ -28,10 +28,12 @@ pub enum ExitCause {
     OutOfScratch {
         limit: u64,
     },
-    /// Its scratch files took more than their disk had left.
+    /// Its scratch files took more than half of the room that it would have had alone.
     DiskNearlyFull,
-    /// The same, on a disk that would be full without them too.
+    /// They took more than was left, on a disk that would be full without any slot's.
     DiskFilledByOthers,
+    /// They took more than was left, and gave way to a slot that has more.
+    DiskCrowded,
     TooManyThreads {
         limit: i64,
     },
@@ -64,13 +66,19 @@ pub(crate) fn full_disk() -> Failure {
 impl Exit {
     /// What is wrong with this machine, if that ended the slot.
     pub fn unfitness(&self) -> Option<Failure> {
+        if self.cause == ExitCause::DiskCrowded {
+            let cause = "the scratch disk (`worker.scratch`) has no room for so many tasks at once";
+            return Some(Failure { cause: cause.into(), detail: None });
+        }
         (self.cause == ExitCause::DiskFilledByOthers).then(full_disk)
     }
 
     /// What to tell the owner of the function that was running. None if it is not to blame.
     pub fn failure(&self) -> Option<Failure> {
         let cause = match &self.cause {
-            ExitCause::Stopped | ExitCause::DiskFilledByOthers => return None,
+            ExitCause::Stopped | ExitCause::DiskFilledByOthers | ExitCause::DiskCrowded => {
+                return None;
+            }
             ExitCause::OutOfMemory { limit } => {
                 format!("the function used more than its slot's {} of memory", ByteSize(*limit))
             }

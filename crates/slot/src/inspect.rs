@@ -55,7 +55,7 @@ impl Inspectors {
         let warm = is_kept.then(|| self.take_idle()).flatten();
         let mut slot = match warm.map_or_else(|| launcher.start(), Ok) {
             Ok(slot) => slot,
-            Err(error) => return Inspected::Crashed(lost(format!("it cannot start: {error}"))),
+            Err(error) => return Inspected::Unfit(lost(format!("it cannot start: {error}"))),
         };
         let inspected = ask(&mut slot, question).await;
         if is_kept && matches!(inspected, Inspected::Answered(Ok(_))) {
@@ -85,9 +85,20 @@ async fn ask(slot: &mut Slot, question: Encoded) -> Inspected {
     let mut missed = 0;
     while missed < MISSED_PULSES {
         match timeout(INSPECTION_PULSE, slot.next()).await {
+            Ok(Ok(FromSlot::Inspected(Err(problem)))) => {
+                return match slot.lacks_disk().await {
+                    true => Inspected::Unfit(problem),
+                    false => Inspected::Answered(Err(problem)),
+                };
+            }
             Ok(Ok(FromSlot::Inspected(facts))) => return Inspected::Answered(facts),
             Ok(Ok(_)) => missed = 0,
-            Ok(Err(exit)) => return Inspected::Crashed(problem_of(exit)),
+            Ok(Err(exit)) => {
+                return match exit.unfitness() {
+                    Some(failure) => Inspected::Unfit(lost(failure.cause)),
+                    None => Inspected::Crashed(problem_of(exit)),
+                };
+            }
             Err(_) => missed += 1,
         }
     }

@@ -7,6 +7,7 @@
 mod exit;
 mod inspect;
 mod launch;
+mod neighbours;
 mod scratch;
 mod supervise;
 mod tether;

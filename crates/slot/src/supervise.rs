@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::future::pending;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -38,6 +39,8 @@ const LAST_WORDS: Duration = Duration::from_secs(2);
 pub struct Slot {
     control: SlotControl,
     heard: mpsc::Receiver<Result<FromSlot, Exit>>,
+    pid: i32,
+    folder: PathBuf,
 }
 
 /// Speaks to a slot without waiting for it.
@@ -70,12 +73,17 @@ impl Slot {
         let (tell, heard) = mpsc::channel(MESSAGES_AHEAD);
         let killed = CancellationToken::new();
         let control = SlotControl { commands, killed: killed.clone() };
+        let (pid, folder) = (pid_of(&child), scratch.path().to_owned());
         tokio::spawn(async move {
             let exit = watch(child, setup, scratch_limit, to_send, &tell, killed).await;
             let _ = tokio::task::spawn_blocking(|| drop(scratch)).await;
             let _ = tell.send(Err(exit)).await;
         });
-        Self { control, heard }
+        Self { control, heard, pid, folder }
+    }
+
+    pub(crate) async fn lacks_disk(&self) -> bool {
+        watchdog::others_filled_the_disk(self.pid, &self.folder).await
     }
 
     pub fn control(&self) -> &SlotControl {
@@ -103,7 +111,7 @@ async fn watch(
     tell: &mpsc::Sender<Result<FromSlot, Exit>>,
     killed: CancellationToken,
 ) -> Exit {
-    let pid = child.id().expect("not waited for yet").cast_signed();
+    let pid = pid_of(&child);
     let mut stdin = child.stdin.take().expect("piped");
     let stdout = child.stdout.take().expect("piped");
     let (want_keys, keys_wanted) = mpsc::channel(KEYS_AT_ONCE);
@@ -133,6 +141,10 @@ async fn watch(
     }
     let stderr = timeout(LAST_WORDS, stderr).await.ok().and_then(Result::ok).unwrap_or_default();
     Exit { cause, stderr }
+}
+
+fn pid_of(child: &Child) -> i32 {
+    child.id().expect("not waited for yet").cast_signed()
 }
 
 fn kill_all(child: &Child, pid: i32) {

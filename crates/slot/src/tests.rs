@@ -12,8 +12,9 @@ use tempfile::TempDir;
 use tokio::io::AsyncReadExt;
 use tokio::process::Command;
 
+use crate::neighbours::Neighbours;
 use crate::supervise::excuse;
-use crate::watchdog::{Disk, file_bytes, lacks_inodes, scratch_headroom};
+use crate::watchdog::{Disk, Usage, file_bytes, lacks_inodes, scratch_headroom};
 use crate::{Exit, ExitCause, Launcher, Slot};
 
 const MEMORY: u64 = 64 << 20;
@@ -115,7 +116,63 @@ fn a_slot_gets_half_of_a_small_disk_and_an_empty_one_is_never_to_blame() {
 
 fn headroom_in_mib(used: u64, free: u64, size: u64) -> Result<u64, ExitCause> {
     let disk = Disk { size: size << 20, free: free << 20 };
-    scratch_headroom(used << 20, disk, 64 << 30).map(|bytes| bytes >> 20)
+    let seen = Usage { used: used << 20, disk, neighbours: Neighbours::default() };
+    scratch_headroom(seen, 64 << 30).map(|bytes| bytes >> 20)
+}
+
+/// On a disk of 1,000 MiB that holds nothing else.
+fn beside(used: u64, all: u64, largest_slot: u64) -> Usage {
+    let disk = Disk { size: 1000 << 20, free: (1000 - used - all) << 20 };
+    let neighbours = Neighbours { all: all << 20, largest_slot: largest_slot << 20 };
+    Usage { used: used << 20, disk, neighbours }
+}
+
+#[test]
+fn a_slot_is_blamed_only_for_what_it_could_not_take_alone_and_gives_way_to_a_larger_one() {
+    let cause = |seen| scratch_headroom(seen, u64::MAX).err();
+    assert_eq!(cause(beside(150, 750, 200)), Some(ExitCause::DiskCrowded));
+    assert_eq!(cause(beside(200, 700, 150)), None);
+    assert_eq!(cause(beside(400, 300, 0)), None, "a cache shrinks by itself");
+    assert_eq!(cause(beside(510, 300, 200)), Some(ExitCause::DiskNearlyFull));
+    let exit = Exit { cause: ExitCause::DiskCrowded, stderr: String::new() };
+    assert!(exit.failure().is_none() && exit.unfitness().is_some());
+
+    assert!(beside(0, 850, 200).is_crowded_out());
+    assert!(!beside(0, 700, 200).is_crowded_out());
+}
+
+const ROOMY: Disk = Disk { size: u64::MAX, free: u64::MAX };
+
+#[tokio::test]
+async fn a_neighbours_nameless_files_and_a_cache_are_counted() {
+    let root = TempDir::new().unwrap();
+    let script = format!("exec 3>a; rm a; head -c 4194304 /dev/urandom >&3; {ANSWER}; sleep 600");
+    let mut slot = start(&root, &script);
+    slot.next().await.unwrap();
+    let [own, cache] = [(); 2].map(|()| crate::Scratch::create(root.path()).unwrap());
+    fs::write(own.path().join("spill"), vec![1; 16 << 20]).unwrap();
+    fs::write(cache.path().join("source"), vec![1; 8 << 20]).unwrap();
+    fs::write(root.path().join("log"), vec![1; 1 << 20]).unwrap();
+    let found = Neighbours::of(&fs::canonicalize(own.path()).unwrap(), ROOMY);
+    assert_eq!((found.all >> 20, found.largest_slot >> 20), (12, 4));
+}
+
+#[test]
+fn an_evicted_file_of_the_cache_is_not_its_readers() {
+    let root = TempDir::new().unwrap();
+    let [own, cache] = [(); 2].map(|()| crate::Scratch::create(root.path()).unwrap());
+    let nameless = |folder: &crate::Scratch, mib: usize| {
+        let mut file = tempfile::tempfile_in(folder.path()).unwrap();
+        std::io::Write::write_all(&mut file, &vec![1; mib << 20]).unwrap();
+        file
+    };
+    let mut reader = std::process::Command::new("sleep");
+    let mut reader =
+        reader.arg("600").stdin(nameless(&cache, 8)).stdout(nameless(&own, 2)).spawn().unwrap();
+    let bytes =
+        file_bytes(reader.id().cast_signed(), &fs::canonicalize(own.path()).unwrap(), ROOMY);
+    reader.kill().and_then(|()| reader.wait()).unwrap();
+    assert_eq!(bytes >> 20, 2);
 }
 
 #[test]

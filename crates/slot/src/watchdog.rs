@@ -19,6 +19,8 @@ use tokio::task::spawn_blocking;
 use walkdir::WalkDir;
 
 use crate::ExitCause;
+use crate::neighbours::Neighbours;
+use crate::scratch::is_scratch;
 
 /// About the fastest that a process can touch fresh huge pages. The watchdog looks again before
 /// the headroom could be used up at this rate.
@@ -84,18 +86,19 @@ fn add_forks(family: &mut Vec<Process>, footprint: &mut Footprint) {
     family.extend(new);
 }
 
-/// Returns once the files of the family of `pid` take more than `limit` bytes, or more than their
-/// disk has left. So however small the disk and however many the slots, none of them fills it.
+/// Returns once the files of the family of `pid` take more than `limit` bytes, or too much of their
+/// disk. So however small the disk and however many the slots, they do not fill it.
 ///
 /// It also returns once `folder` has been removed, so that the slot is replaced.
 async fn scratch(pid: i32, folder: &Path, limit: u64, in_ram: Option<&AtomicU64>) -> ExitCause {
     let longest_pause = in_ram.map_or(LONGEST_SCRATCH_PAUSE, |_| LONGEST_PAUSE);
     loop {
-        let Some((used, disk)) = measure(pid, folder).await else { return ExitCause::Stopped };
+        let is_short = |used, disk: Disk| used > disk.free;
+        let Some(seen) = measure(pid, folder, is_short).await else { return ExitCause::Stopped };
         if let Some(in_ram) = in_ram {
-            in_ram.store(used, Relaxed);
+            in_ram.store(seen.used, Relaxed);
         }
-        let pause = match scratch_headroom(used, disk, limit) {
+        let pause = match scratch_headroom(seen, limit) {
             Ok(headroom) => Duration::from_secs_f64(headroom as f64 / SCRATCH_BYTES_PER_SECOND),
             Err(cause) => return cause,
         };
@@ -104,7 +107,9 @@ async fn scratch(pid: i32, folder: &Path, limit: u64, in_ram: Option<&AtomicU64>
 }
 
 pub async fn others_filled_the_disk(pid: i32, folder: &Path) -> bool {
-    let is_full = measure(pid, folder).await.is_some_and(|(used, disk)| disk.is_full_without(used));
+    // No slot takes more than half.
+    let seen = measure(pid, folder, |used, disk| disk.room_for(used) < disk.size / 2).await;
+    let is_full = seen.is_some_and(Usage::is_crowded_out);
     let folder = folder.to_owned();
     let has_no_inodes = move || {
         let own = WalkDir::new(&folder).min_depth(1).into_iter().count() as u64;
@@ -118,25 +123,54 @@ pub(crate) fn lacks_inodes(all: u64, left: u64) -> bool {
     all > 0 && left < (all / 20).clamp(FEW_INODES.start, FEW_INODES.end)
 }
 
-/// The bytes of the family's files, and their disk. None once `folder` has been removed.
-async fn measure(pid: i32, folder: &Path) -> Option<(u64, Disk)> {
+/// A slot's part of its disk.
+#[derive(Clone, Copy)]
+pub(crate) struct Usage {
+    /// In bytes.
+    pub used: u64,
+    pub disk: Disk,
+    pub neighbours: Neighbours,
+}
+
+impl Usage {
+    /// Whether others leave it hardly any room, or less than another slot has taken.
+    pub(crate) fn is_crowded_out(self) -> bool {
+        let Self { used, disk, neighbours } = self;
+        disk.is_full_without(used) || disk.room_for(used) < neighbours.largest_slot
+    }
+}
+
+/// None once `folder` has been removed. It looks at the neighbours only if the disk `is_short`.
+async fn measure(pid: i32, folder: &Path, is_short: fn(u64, Disk) -> bool) -> Option<Usage> {
     let folder = folder.to_owned();
     let measured = spawn_blocking(move || {
         let folder = fs::canonicalize(folder).ok()?;
-        let disk = Disk::of(&folder);
-        Some((file_bytes(pid, &folder, disk), disk))
+        let (mut disk, mut neighbours) = (Disk::of(&folder), Neighbours::default());
+        let used = file_bytes(pid, &folder, disk);
+        if is_short(used, disk) {
+            neighbours = Neighbours::of(&folder, disk);
+            // One may have ended meanwhile, and left its room.
+            disk.free = disk.free.max(Disk::of(&folder).free);
+        }
+        Some(Usage { used, disk, neighbours })
     });
     // The task itself fails only while the runtime shuts down.
     measured.await.ok()?
 }
 
-pub(crate) fn scratch_headroom(used: u64, disk: Disk, limit: u64) -> Result<u64, ExitCause> {
+/// A slot is to blame only past half of the room that it would have alone. Short of that, the smaller
+/// slots give way to the largest, so that one always ends or earns its blame.
+pub(crate) fn scratch_headroom(seen: Usage, limit: u64) -> Result<u64, ExitCause> {
+    let Usage { used, disk, neighbours } = seen;
     let by_limit = limit.checked_sub(used).ok_or(ExitCause::OutOfScratch { limit })?;
+    let alone = Disk { free: disk.free.saturating_add(neighbours.all), ..disk };
     match disk.free.checked_sub(used) {
         // A byte that is written is both one more used and one less free.
         Some(spare) => Ok(by_limit.min(spare / 2)),
-        None if disk.is_full_without(used) => Err(ExitCause::DiskFilledByOthers),
-        None => Err(ExitCause::DiskNearlyFull),
+        None if alone.is_full_without(used) => Err(ExitCause::DiskFilledByOthers),
+        None if used > alone.free => Err(ExitCause::DiskNearlyFull),
+        None if used < neighbours.largest_slot => Err(ExitCause::DiskCrowded),
+        None => Ok(0),
     }
 }
 
@@ -163,8 +197,12 @@ impl Disk {
     }
 
     /// What a slot writes does not change this, so a function cannot pass its blame on.
+    fn room_for(self, used: u64) -> u64 {
+        self.free.saturating_add(used)
+    }
+
     fn is_full_without(self, used: u64) -> bool {
-        self.free.saturating_add(used) < (self.size / 20).clamp(FULL_BELOW.start, FULL_BELOW.end)
+        self.room_for(used) < (self.size / 20).clamp(FULL_BELOW.start, FULL_BELOW.end)
     }
 }
 
@@ -182,8 +220,11 @@ pub(crate) fn file_bytes(pid: i32, folder: &Path, disk: Disk) -> u64 {
         }
     }
     let open = family.iter().flat_map(|p| fs::read_dir(format!("/proc/{}/fd", p.pid)));
-    let open = open.flatten().flatten().flat_map(|link| fs::metadata(link.path()));
-    files.extend(open.filter(|file| file.is_file() && file.nlink() == 0));
+    let nameless = open.flatten().flatten().filter_map(|link| {
+        let file = fs::metadata(link.path()).ok().filter(|it| it.is_file() && it.nlink() == 0)?;
+        (!fs::read_link(link.path()).is_ok_and(|it| was_cached(&it, folder))).then_some(file)
+    });
+    files.extend(nameless);
     // One file may be open several times.
     files.sort_by_key(|file| (file.dev(), file.ino()));
     files.dedup_by_key(|file| (file.dev(), file.ino()));
@@ -192,6 +233,11 @@ pub(crate) fn file_bytes(pid: i32, folder: &Path, disk: Disk) -> u64 {
         Vec::from_iter(mapped.into_iter().filter(|it| files.iter().all(|file| file.ino() != *it)));
     let guesses = family.iter().map(|process| mapped_bytes(process, folder, &hidden));
     guesses.map(|guess| guess.min(disk.taken())).fold(seen, u64::max)
+}
+
+/// The cache is the one folder beside its own that a slot uses. It may evict a file that is being read.
+fn was_cached(file: &Path, folder: &Path) -> bool {
+    file.parent().is_some_and(|it| it != folder && it.parent() == folder.parent() && is_scratch(it))
 }
 
 /// A file that only a mapping holds cannot be measured, unless the slot has kept a handle on it. So a

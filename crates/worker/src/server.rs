@@ -168,7 +168,7 @@ impl Worker {
         let (id, inspectors, post) = (job.id, self.inspectors.clone(), self.post.clone());
         let inspection = tokio::spawn(async move {
             let inspected = inspectors.inspect(job).await;
-            if let Inspected::Crashed(problem) = &inspected {
+            if let Inspected::Crashed(problem) | Inspected::Unfit(problem) = &inspected {
                 tracing::warn!(inspection = %id, %task, %problem, "an inspection failed");
             }
             post.send(Input::Inspected(task, inspected)).await

@@ -6,12 +6,13 @@
 //! Nothing here is stored. A lease lasts as long as the connection that it was given on.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rebundle_model::inspection_link::{
     Asker, InspectJob, InspectReply, InspectRequest, Inspected, InspectionId,
 };
 use rebundle_model::worker_link::ToWorker;
-use rebundle_model::{Problem, ProblemKind, TaskId, WorkerId};
+use rebundle_model::{Problem, ProblemKind, TaskId, Tick, WorkerId};
 
 use super::fleet::Worker;
 use crate::run::Run;
@@ -23,6 +24,9 @@ const SLOTS_PER_PLACE: u32 = 4;
 const LEAST_PLACES: u32 = 2;
 /// How often an inspection may crash, or find the store down, before that is its answer.
 const MAX_FAILURES: usize = 3;
+/// A worker that fails is the first to be free again, so it rests: twice as long after each failure in a row.
+const FIRST_REST: Duration = Duration::from_millis(50);
+const LONGEST_REST: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Inspections {
@@ -30,6 +34,7 @@ pub(crate) struct Inspections {
     /// The jobs that have no lease, by their turn. No asker's set is empty.
     waiting: BTreeMap<Asker, BTreeSet<(u64, InspectionId)>>,
     leases: BTreeMap<TaskId, Lease>,
+    rests: BTreeMap<WorkerId, Rest>,
     /// Something has happened that may allow another lease.
     has_changed: bool,
     /// What the catalog was last told. None while there is no link.
@@ -39,8 +44,15 @@ pub(crate) struct Inspections {
 struct Job {
     asked: InspectJob,
     turn: u64,
-    /// Once for each failure.
-    failed_on: Vec<WorkerId>,
+    failures: usize,
+    /// It waits for another worker than these, while there is one.
+    failed_on: BTreeSet<WorkerId>,
+}
+
+#[derive(Default)]
+struct Rest {
+    failures_in_a_row: u32,
+    until: Tick,
 }
 
 struct Lease {
@@ -87,7 +99,9 @@ impl Scheduler {
             InspectRequest::Ask(asked) if self.inspections.jobs.contains_key(&asked.id) => {}
             InspectRequest::Ask(asked) => {
                 let (id, turn) = (asked.id, self.next_serial());
-                self.inspections.jobs.insert(id, Job { asked, turn, failed_on: Vec::new() });
+                self.inspections
+                    .jobs
+                    .insert(id, Job { asked, turn, failures: 0, failed_on: BTreeSet::new() });
                 self.inspections.enqueue(id);
             }
             InspectRequest::Prepared(jobs) => self.on_prepared(jobs),
@@ -106,7 +120,16 @@ impl Scheduler {
     }
 
     fn has_inspectors(&self) -> bool {
-        self.fleet.workers.values().any(|it| it.link.is_some() && it.inspection_places() > 0)
+        self.inspectors().next().is_some()
+    }
+
+    fn inspectors(&self) -> impl Iterator<Item = WorkerId> {
+        let workers = self.fleet.workers.iter();
+        workers.filter(|(_, it)| it.link.is_some() && it.inspection_places() > 0).map(|(id, _)| *id)
+    }
+
+    fn has_untried_inspector(&self, job: &Job) -> bool {
+        self.inspectors().any(|it| !job.failed_on.contains(&it))
     }
 
     pub(crate) fn lacks_inspector(&self, run: &Run) -> bool {
@@ -139,16 +162,24 @@ impl Scheduler {
         let Some((_, Lease { job: id, .. })) = own.next() else { return };
         drop(own);
         self.inspections.has_changed = true;
-        let Job { failed_on, .. } = self.inspections.jobs.get_mut(&id).expect("it has a lease");
-        let (facts, is_worth_a_retry) = match inspected {
-            Inspected::Crashed(problem) => {
-                failed_on.push(self.fleet.links[&link]);
-                (Err(problem), true)
+        let worker = self.fleet.links[&link];
+        match &inspected {
+            Inspected::Answered(facts) if !facts.as_ref().is_err_and(is_unavailable) => {
+                self.inspections.rests.remove(&worker);
             }
+            Inspected::Answered(_) | Inspected::Crashed(_) | Inspected::Unfit(_) => {
+                self.note_failure_of(id, worker);
+            }
+        }
+        let has_another = self.has_untried_inspector(&self.inspections.jobs[&id]);
+        let is_excused = has_another && matches!(inspected, Inspected::Unfit(_));
+        let job = self.inspections.jobs.get_mut(&id).expect("it had a lease");
+        job.failures += usize::from(!is_excused);
+        let (facts, is_worth_a_retry) = match inspected {
+            Inspected::Crashed(problem) | Inspected::Unfit(problem) => (Err(problem), true),
             // The worker has tried for long. But it may be the only one that is cut off.
-            Inspected::Answered(Err(problem)) if problem.kind == ProblemKind::Unavailable => {
-                failed_on.push(self.fleet.links[&link]);
-                (Err(problem), self.fleet.links.values().any(|it| !failed_on.contains(it)))
+            Inspected::Answered(Err(problem)) if is_unavailable(&problem) => {
+                (Err(problem), has_another)
             }
             Inspected::Answered(facts) => (facts, false),
         };
@@ -156,8 +187,11 @@ impl Scheduler {
         // A recheck reads committed files, so it has nothing else to try.
         let outwaits = facts.as_ref().is_err_and(Problem::is_outage)
             && run.is_some_and(|run| !run.reviews.contains_key(&id));
-        if outwaits || is_worth_a_retry && failed_on.len() < MAX_FAILURES {
-            failed_on.drain(..failed_on.len().saturating_sub(MAX_FAILURES - 1));
+        if outwaits || is_worth_a_retry && self.inspections.jobs[&id].failures < MAX_FAILURES {
+            self.inspections
+                .jobs
+                .entry(id)
+                .and_modify(|job| job.failures = job.failures.min(MAX_FAILURES - 1));
             self.inspections.enqueue(id);
         } else {
             self.inspections.jobs.remove(&id);
@@ -173,6 +207,15 @@ impl Scheduler {
         }
     }
 
+    fn note_failure_of(&mut self, id: InspectionId, worker: WorkerId) {
+        let job = self.inspections.jobs.get_mut(&id).expect("it had a lease");
+        job.failed_on.insert(worker);
+        let rest = self.inspections.rests.entry(worker).or_default();
+        let length = FIRST_REST * 2u32.pow(rest.failures_in_a_row.min(10));
+        rest.until = self.now.tick + length.min(LONGEST_REST);
+        rest.failures_in_a_row += 1;
+    }
+
     /// Takes back the leases of workers that have gone or are leaving. That uses up no retry.
     pub(crate) fn sweep_inspections(&mut self) {
         let fleet = &self.fleet;
@@ -182,7 +225,8 @@ impl Scheduler {
         for (_, lease) in Vec::from_iter(self.inspections.leases.extract_if(.., is_lost)) {
             self.inspections.enqueue(lease.job);
         }
-        // A worker may have come, too.
+        self.inspections.rests.retain(|worker, _| self.fleet.workers.contains_key(worker));
+        // A worker may have come or rested, too.
         self.inspections.has_changed = true;
         if self.inspections.had_workers.is_some_and(|had| had != self.has_inspectors()) {
             self.report_inspectors();
@@ -207,7 +251,7 @@ impl Scheduler {
 
     /// The oldest job of the asker who has the fewest leases, on the least busy worker.
     fn next_inspection(&self, of_runs: bool) -> Option<Lease> {
-        let Inspections { jobs, waiting, leases, .. } = &self.inspections;
+        let Inspections { jobs, waiting, leases, rests, .. } = &self.inspections;
         let competes = |asker: &Asker| asker.is_a_run() == of_runs;
         let mut askers = Vec::from_iter(waiting.iter().filter(|(asker, _)| competes(asker)));
         if askers.is_empty() {
@@ -221,8 +265,10 @@ impl Scheduler {
                 *by_link.entry(*link).or_default() += 1;
             }
         }
+        let is_resting = |id: WorkerId| rests.get(&id).is_some_and(|it| self.now.tick < it.until);
+        let all_rest = self.inspectors().all(is_resting);
         let with_room = self.fleet.workers.iter().filter_map(|(id, worker)| {
-            let link = worker.link?;
+            let link = worker.link.filter(|_| all_rest || !is_resting(*id))?;
             let taken = by_link.get(&link).copied().unwrap_or(0);
             let free = worker.inspection_places().saturating_sub(taken);
             (free > 0).then_some((id, link, free, (taken, worker.computing())))
@@ -230,11 +276,17 @@ impl Scheduler {
         let free: usize = with_room.clone().take(2).map(|(_, _, free, _)| free).sum();
         // The last place is kept for somebody who has none.
         askers.retain(|(asker, _)| free > usize::from(!of_runs && by_asker.contains_key(asker)));
-        let (_, queue) =
-            askers.into_iter().min_by_key(|(asker, queue)| (by_asker.get(asker), queue.first()))?;
-        let &(_, job) = queue.first()?;
-        let (_, link, ..) =
-            with_room.min_by_key(|(id, .., load)| (jobs[&job].failed_on.contains(id), *load))?;
-        Some(Lease { job, link })
+        askers.sort_by_key(|(asker, queue)| (by_asker.get(asker), queue.first()));
+        askers.into_iter().flat_map(|(_, queue)| queue).find_map(|&(_, id)| {
+            let job = &jobs[&id];
+            let takes_any = !self.has_untried_inspector(job);
+            let suits =
+                with_room.clone().filter(|(id, ..)| takes_any || !job.failed_on.contains(id));
+            suits.min_by_key(|(.., load)| *load).map(|(_, link, ..)| Lease { job: id, link })
+        })
     }
+}
+
+fn is_unavailable(problem: &Problem) -> bool {
+    problem.kind == ProblemKind::Unavailable
 }

@@ -13,6 +13,8 @@ use uuid::Uuid;
 struct Scene {
     scheduler: Scheduler,
     now: Now,
+    /// The workers that send heartbeats.
+    beating: Vec<LinkId>,
     leases: Vec<(u128, LinkId, TaskId)>,
     answers: Vec<(u128, Result<Encoded, Problem>)>,
 }
@@ -21,14 +23,16 @@ impl Scene {
     fn new() -> Self {
         let now = Now::default();
         let scheduler = Scheduler::recover(Config::default(), Epoch(1), now, vec![]).unwrap();
-        let mut scene = Self { scheduler, now, leases: vec![], answers: vec![] };
+        let mut scene = Self { scheduler, now, beating: vec![], leases: vec![], answers: vec![] };
         scene.join(1);
         scene
     }
 
     fn step(&mut self, event: Event) {
         self.now.tick.0 += 250;
-        for action in self.scheduler.step_all(self.now, [event, Event::Tick]) {
+        let beat = |&link| Event::FromWorker { link, message: ToScheduler::Heartbeat(vec![]) };
+        let events = self.beating.iter().map(beat).chain([event, Event::Tick]);
+        for action in self.scheduler.step_all(self.now, events) {
             match action {
                 Action::ToWorker { link, message: ToWorker::Inspect(task, job) } => {
                     self.leases.push((job.id.0.as_u128(), link, task));
@@ -120,4 +124,39 @@ fn a_question_that_crashes_is_tried_on_another_worker_and_fails_the_third_time()
     (0..3).for_each(|lease| scene.end(lease, Inspected::Crashed(problem.clone())));
     assert_ne!(scene.leases[0].1, scene.leases[1].1);
     assert_eq!((scene.leased(), scene.answers), (vec![7; 3], vec![(7, Err(problem))]));
+}
+
+#[test]
+fn workers_that_fail_every_question_at_once_fail_none_while_another_is_only_busy() {
+    let problem = Problem::invalid("no room");
+    for (bad, failure) in [(1, Inspected::Crashed(problem.clone())), (4, Inspected::Unfit(problem))]
+    {
+        let mut scene = Scene::new();
+        (2..2 + bad).for_each(|worker| scene.join(worker));
+        scene.beating = (1..2 + bad).map(LinkId).collect();
+        scene.ask(&user("ann"), 0..200);
+        let (mut open, mut seen, mut failed) = (Vec::new(), 0, 0);
+        while scene.answers.len() < 200 {
+            if seen == scene.leases.len() {
+                scene.answer(open.remove(0), "");
+            } else if scene.leases[seen].1 == LinkId(1) {
+                open.push(seen);
+                seen += 1;
+            } else {
+                scene.end(seen, failure.clone());
+                (seen, failed) = (seen + 1, failed + 1);
+            }
+        }
+        assert!(scene.answers.iter().all(|(_, facts)| facts.is_ok()));
+        assert!(failed < 30 * bad, "they took no rest: {failed}");
+    }
+}
+
+#[test]
+fn a_question_fails_once_no_worker_is_fit_for_it() {
+    let (mut scene, problem) = (Scene::new(), Problem::invalid("no room"));
+    scene.join(2);
+    scene.ask(&user("ann"), [7]);
+    (0..4).for_each(|lease| scene.end(lease, Inspected::Unfit(problem.clone())));
+    assert_eq!((scene.leased(), scene.answers), (vec![7; 4], vec![(7, Err(problem))]));
 }
