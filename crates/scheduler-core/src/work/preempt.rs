@@ -1,12 +1,13 @@
 //! Frees slots for runs that hold less than their share, when long tasks would keep them waiting.
 //!
-//! Shares are reckoned for each scan, since a shared task serves all of a scan's runs or none.
+//! Shares are reckoned for each scan, since its next task will serve all of its runs. A long task may keep
+//! that one from coming, so the runs that none of a scan's long tasks serve have a share of their own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use itertools::Itertools;
-use rebundle_model::TaskId;
+use rebundle_model::{RunId, TaskId};
 
 use super::fleet::Task;
 use crate::job::WHOLE_SLOT;
@@ -15,7 +16,7 @@ use crate::{Rare, Scheduler};
 
 /// Slots that free themselves this soon are waited for.
 const SOON_MS: f64 = 400.0;
-/// The same on a slow store, where a cut's second piece fetches its row group again. One task is
+/// The same on a slow store, where a cut's second piece fetches its row party again. One task is
 /// still cut for a run that has no slot.
 const SOON_ON_A_SLOW_STORE_MS: f64 = 10_000.0;
 const TAKE_BACK_AFTER: Duration = Duration::from_millis(700);
@@ -23,12 +24,32 @@ const TAKE_BACK_AFTER: Duration = Duration::from_millis(700);
 const NO_PREFETCH_FOR: Duration = Duration::from_millis(250);
 /// Work that cannot be split is thrown away only for a run that has been short of slots this long.
 const REVOKE_AFTER: Duration = Duration::from_secs(1);
-/// An attempt at a job that has had more is left alone, so that the job is sure to finish.
+/// An attempt at a job that has had more is left alone, so that the job is sure to finish. Of those that are
+/// stuck, only each party's oldest is.
 const MAX_REVOCABLE_ATTEMPTS: u32 = 2;
 /// Older work is thrown away only for a run that has no slot at all.
 const YOUNG_MS: f64 = 30_000.0;
 /// The rank of the evictions that are tried last.
 const LOSES_WORK: u8 = 2;
+
+/// A task is long once it has run for this time, and stuck once it has stood still for it.
+const LONG: Duration = Duration::from_secs(5);
+
+/// The runs that have one share.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Party {
+    scan: u64,
+    is_in_long_tasks: bool,
+}
+
+/// The runs that a long task serves.
+struct InLongTasks(BTreeSet<RunId>);
+
+impl InLongTasks {
+    fn party_of(&self, run: &Run) -> Option<Party> {
+        Some(Party { scan: run.seat?.group, is_in_long_tasks: self.0.contains(run.id()) })
+    }
+}
 
 /// In slots.
 #[derive(Clone, Copy, Default)]
@@ -57,12 +78,13 @@ enum Eviction {
 
 impl Scheduler {
     pub(super) fn preempt(&mut self) {
-        let mut shares = self.shares();
+        let long = self.runs_in_long_tasks();
+        let mut shares = self.shares(&long);
         let now = self.now.tick;
         let (mut starved_since, mut has_nothing) = (now, false);
         for id in &self.active {
             let run = self.runs.get_mut(id).expect("an active run is unfinished");
-            let share = run.seat.map(|seat| shares[&seat.group]);
+            let share = long.party_of(run).map(|party| shares[&party]);
             let share = share.filter(|share| share.dire_shortfall() > 0.0);
             run.record.starved_since = share.map(|_| run.record.starved_since.unwrap_or(now));
             starved_since = starved_since.min(run.record.starved_since.unwrap_or(now));
@@ -72,7 +94,8 @@ impl Scheduler {
         let mut dire = shares.values().map(|share| share.dire_shortfall()).sum::<f64>() as usize;
         // A lone scan seems short of a slot between a task's last result and its end.
         let has_rival = || {
-            shares.len() > 1 || self.live_tasks().any(|(id, it)| self.group_of(id, it).is_none())
+            shares.len() > 1
+                || self.live_tasks().any(|(id, it)| self.parties_of(id, it, &long).next().is_none())
         };
         if wanted == 0 || !has_rival() {
             return;
@@ -90,25 +113,33 @@ impl Scheduler {
         let may_waste = now - starved_since >= REVOKE_AFTER;
         let mut candidates = Vec::new();
         let mut needs_a_first = has_nothing && !self.live_tasks().any(|it| self.is_splitting(it.1));
+        let (mut seen, mut may_drop_a_transfer) = (BTreeSet::new(), true);
         for (&id, task) in self.fleet.tasks.iter().filter(|(_, task)| task.is_running()) {
-            let group = self.group_of(id, task);
-            if group.is_some_and(|group| !is_over(shares[&group])) {
+            let party = self.parties_of(id, task, &long).min();
+            let is_oldest = seen.insert(party);
+            if party.is_some_and(|party| !is_over(shares[&party])) {
                 continue;
             }
             let outlook = self.outlook(id, task);
             let ends_soon = outlook.is_known() && outlook.left <= SOON_MS;
             let is_unwanted = self.leased_runs(id, task).next().is_none();
-            if is_unwanted || self.is_splitting(task) || ends_soon {
+            // Neither a cut nor a forecast frees the slot of one that hangs, or waits out an outage.
+            let is_stuck = has_nothing && !is_unwanted && !task.backup && now - task.moved >= LONG;
+            if is_stuck && may_waste && (!is_oldest || self.is_revocable(id, task)) {
+                if !self.has_a_slow_store(id) || std::mem::take(&mut may_drop_a_transfer) {
+                    candidates.push((LOSES_WORK, outlook.elapsed, id, party, Eviction::Revoke));
+                }
+            } else if is_unwanted || !is_stuck && (self.is_splitting(task) || ends_soon) {
                 // The oldest tasks come first, so on a large cluster this is soon reached.
                 (wanted, dire) = (wanted - 1, dire.saturating_sub(1));
                 if wanted == 0 {
                     return;
                 }
-                if let Some(share) = group.and_then(|group| shares.get_mut(&group)) {
+                if let Some(share) = party.and_then(|party| shares.get_mut(&party)) {
                     share.held -= 1.0;
                 }
             } else if task.backup {
-                candidates.push((0, 0.0, id, group, Eviction::Revoke));
+                candidates.push((0, 0.0, id, party, Eviction::Revoke));
             } else if self.is_splittable(id, task) {
                 let costs_more =
                     outlook.left < SOON_ON_A_SLOW_STORE_MS && self.has_a_slow_store(id);
@@ -117,18 +148,18 @@ impl Scheduler {
                     && (!costs_more || std::mem::take(&mut needs_a_first))
                 {
                     let cut = Eviction::Cut { left_ms: outlook.left };
-                    candidates.push((1, -outlook.left, id, group, cut));
+                    candidates.push((1, -outlook.left, id, party, cut));
                 }
             } else if may_waste
                 && (has_nothing || outlook.elapsed < YOUNG_MS)
                 && self.is_revocable(id, task)
             {
-                candidates.push((LOSES_WORK, outlook.elapsed, id, group, Eviction::Revoke));
+                candidates.push((LOSES_WORK, outlook.elapsed, id, party, Eviction::Revoke));
             }
         }
         candidates.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-        for (rank, _, id, group, eviction) in candidates {
-            let share = group.and_then(|group| shares.get_mut(&group));
+        for (rank, _, id, party, eviction) in candidates {
+            let share = party.and_then(|party| shares.get_mut(&party));
             let is_needed = if rank == LOSES_WORK { dire > 0 } else { wanted > 0 };
             if !is_needed || share.as_ref().is_some_and(|share| !is_over(**share)) {
                 continue;
@@ -145,27 +176,27 @@ impl Scheduler {
 
     /// Each user is due a part of the slots by their weight, for the runs of their highest priority. Small
     /// runs go first within that part.
-    fn shares(&self) -> BTreeMap<u64, Share> {
+    fn shares(&self, in_long_tasks: &InLongTasks) -> BTreeMap<Party, Share> {
         let held = |run: &Run| self.fleet.held_by(run) as f64 / WHOLE_SLOT as f64;
-        let mut shares = BTreeMap::<u64, Share>::new();
-        let mut users = BTreeMap::<_, Vec<(&Run, u64, f64)>>::new();
+        let mut shares = BTreeMap::<Party, Share>::new();
+        let mut users = BTreeMap::<_, Vec<(&Run, Party, f64)>>::new();
         for run in self.active.iter().map(|id| &self.runs[id]) {
-            let Some(seat) = run.seat else { continue };
-            shares.entry(seat.group).or_default();
+            let Some(party) = in_long_tasks.party_of(run) else { continue };
+            shares.entry(party).or_default();
             let has_room = self.backlog_has_room(run) && self.store_has_room(run);
             let more = if has_room { self.scans.needed_by(run) } else { 0 };
             let demand = held(run) + more as f64;
             if demand > 0.0 && !run.borrows_slots {
-                users.entry(&run.header.user).or_default().push((run, seat.group, demand));
+                users.entry(&run.header.user).or_default().push((run, party, demand));
             }
         }
         // Not the sum of the runs' parts, which lacks those of sharers that have left the scan.
         let running = self.fleet.tasks.iter().filter(|(_, task)| task.is_running());
-        for group in running.filter_map(|(id, task)| self.group_of(*id, task)) {
-            shares.entry(group).or_default().held += 1.0;
+        for party in running.flat_map(|(id, task)| self.parties_of(*id, task, in_long_tasks)) {
+            shares.entry(party).or_default().held += 1.0;
         }
         let weights: f64 = users.keys().map(|it| f64::from(self.config.weight_of(it))).sum();
-        let mut waited_for = BTreeMap::<u64, f64>::new();
+        let mut waited_for = BTreeMap::<Party, f64>::new();
         for (user, runs) in users {
             let each_user =
                 self.fleet.slots as f64 * f64::from(self.config.weight_of(user)) / weights;
@@ -174,30 +205,46 @@ impl Scheduler {
             let (small, long): (Vec<_>, Vec<_>) =
                 urgent.into_iter().partition(|it| it.0.is_small());
             let (mut left, each_small) = (each_user, each_user / small.len() as f64);
-            for (run, group, demand) in small {
+            for (run, party, demand) in small {
                 let (due, first) = (each_run.min(demand), each_small.min(demand));
                 left -= first.max(held(run));
-                let share = shares.entry(group).or_default();
+                let share = shares.entry(party).or_default();
                 (share.due, share.ahead) = (share.due + due, share.ahead + first - due);
-                *waited_for.entry(group).or_default() += demand;
+                *waited_for.entry(party).or_default() += demand;
             }
             let each_long = left.max(0.0) / long.len() as f64;
-            for (_, group, demand) in long {
-                shares.entry(group).and_modify(|share| share.due += each_long.min(demand));
+            for (_, party, demand) in long {
+                shares.entry(party).and_modify(|share| share.due += each_long.min(demand));
             }
         }
         // However many users there are, somebody is waiting for a small run.
-        for (group, demand) in waited_for {
-            let share = shares.entry(group).or_default();
+        for (party, demand) in waited_for {
+            let share = shares.entry(party).or_default();
             let more = (demand.min(1.0) - share.due).max(0.0);
             (share.due, share.ahead) = (share.due + more, (share.ahead - more).max(0.0));
         }
         shares
     }
 
-    /// The scan that a task serves. None if all its runs have stopped or gone back to the queue.
-    fn group_of(&self, id: TaskId, task: &Task) -> Option<u64> {
-        self.leased_runs(id, task).find_map(|run| run.seat).map(|seat| seat.group)
+    fn runs_in_long_tasks(&self) -> InLongTasks {
+        let is_long = |task: &Task| task.is_running() && self.now.tick - task.started >= LONG;
+        let long = self.fleet.tasks.iter().filter(|(_, task)| is_long(task));
+        let runs = long.flat_map(|(id, task)| self.leased_runs(*id, task));
+        InLongTasks(runs.map(|run| run.id().clone()).collect())
+    }
+
+    /// Those that a task serves, within one scan. None if all its runs have stopped or gone back to the queue.
+    fn parties_of(
+        &self,
+        id: TaskId,
+        task: &Task,
+        long: &InLongTasks,
+    ) -> impl Iterator<Item = Party> + use<> {
+        let mut parties = self.leased_runs(id, task).filter_map(|run| long.party_of(run));
+        let first = parties.next();
+        let is_other =
+            |it: &Party| first.is_some_and(|first| it.scan == first.scan && *it != first);
+        first.into_iter().chain(parties.find(is_other))
     }
 
     fn is_revocable(&self, id: TaskId, task: &Task) -> bool {

@@ -159,3 +159,44 @@ fn more_runs_than_slots_do_not_pre_empt_each_other() {
         assert!(committed.iter().all(|count| due.contains(count)), "{committed:?}");
     }
 }
+
+/// Bo's run has all four slots, in tasks that never get their first input.
+fn with_every_slot_stuck(splitting: Splitting) -> World {
+    let mut world = World::new(Config::default(), 1, 4, vec![5_000; 24]);
+    world.import_as("txs", 1);
+    world.functions.lead_in_ms = Box::new(|_| 7_200_000);
+    world.submit(Ask::new("stuck").by("bo").split(splitting));
+    world.pass(10_000);
+    world
+}
+
+#[test]
+fn a_run_whose_tasks_are_stuck_keeps_no_other_from_a_slot_in_its_scan_or_outside() {
+    for splitting in [Splitting::Rows, Splitting::Blocks, Splitting::Never] {
+        for (user, table) in [("ada", "logs"), ("bo", "logs"), ("ada", "txs")] {
+            let mut world = with_every_slot_stuck(splitting);
+            world.functions.lead_in_ms = Box::new(|_| 0);
+            world.submit(Ask::new("sound").by(user).reading(table));
+            world.pass(15_000);
+            let committed = world.status("sound").counts.committed;
+            assert_eq!(committed, 24, "{splitting:?}, {user}, {table}");
+        }
+    }
+}
+
+#[test]
+fn stuck_tasks_give_way_however_often_they_have_and_the_oldest_is_left_to_end() {
+    let mut world = World::new(Config::default(), 1, 4, vec![5_000; 8]);
+    world.import_as("txs", 1);
+    world.functions.lead_in_ms = Box::new(|bundle| if bundle < 4 { 600_000 } else { 0 });
+    world.submit(Ask::new("slow").by("bo").only(0..4).split(Splitting::Never));
+    for round in 0..15 {
+        world.pass(20_000);
+        let run = format!("sound-{round}");
+        world.submit(Ask::new(&run).reading("txs").only(4..8));
+        world.pass(15_000);
+        assert_eq!(world.status(&run).counts.committed, 4, "{run}");
+    }
+    world.pass(100_000);
+    assert!(world.status("slow").counts.committed > 0);
+}
