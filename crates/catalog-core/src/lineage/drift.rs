@@ -98,8 +98,11 @@ fn of_table(table: &Pinned, bundles: &BundleSet) -> Result<Vec<Drifts>> {
 
 /// Whether later blocks may take rows from any that a table has now.
 pub(crate) fn has_moving_rows(records: &dyn Records, table: &Table) -> Result<bool> {
-    let made = of_table(&Pinned::now(records, table), &every_bundle())?;
-    Ok(made.iter().any(|it| it.rows > Drift::Falls))
+    has_moving_rows_in(&Pinned::now(records, table), &every_bundle())
+}
+
+pub(crate) fn has_moving_rows_in(table: &Pinned, bundles: &BundleSet) -> Result<bool> {
+    Ok(of_table(table, bundles)?.iter().any(|it| it.rows > Drift::Falls))
 }
 
 impl Input<'_> {

@@ -15,7 +15,7 @@ use crate::commands::tables::{self, PagedImport};
 use crate::lineage::ends::{Heights, LowerChain, pruned};
 use crate::lineage::history::History;
 use crate::lineage::pinned::Pinned;
-use crate::lineage::sets::blocks_before;
+use crate::lineage::sets::{blocks_before, onwards};
 use crate::lineage::{coverage, drift, inputs, recipes};
 use crate::state::censuses::Stamps;
 use crate::state::marks::{self, Input, Marks};
@@ -162,7 +162,9 @@ fn refuse_if_needed(
     is_whole: bool,
 ) -> Result<()> {
     let (name, reader) = (&import.name, &table.name);
-    if is_whole || drift::has_moving_rows(records, table)? {
+    // Of bundles that are frozen already, an earlier release may have recorded no proof.
+    let unfrozen = onwards(pruned::kept_from(records, import.id)?);
+    if is_whole || drift::has_moving_rows_in(&Pinned::now(records, table), &unfrozen)? {
         let why = match is_whole {
             true => format!("the function of `{reader}` reads it whole"),
             false => {

@@ -52,6 +52,22 @@ fn a_lookup_that_changes_daily_stops_neither_the_pruning_nor_the_refresh() {
 }
 
 #[test]
+fn a_join_to_a_growing_table_that_is_read_whole_stops_no_pruning() {
+    let cluster = logs("", &[0..1000, 1000..2000]);
+    grow(&cluster, "prices", 0..2000, PLUS);
+    let priced = "select l.block_number, p.n from logs l left join prices p on p.n = l.n";
+    run(&cluster, "t", priced, "").exits(0);
+    for (start, keep_from) in [(2000, 1000), (3000, 3000)] {
+        grow(&cluster, "logs", start..start + 1000, PLUS);
+        grow(&cluster, "prices", start..start + 1000, PLUS);
+        cluster.ok("refresh t");
+        cluster.ok(&format!("declare logs --keep-from {keep_from}"));
+    }
+    cluster.ok("refresh t");
+    assert_rows(&cluster, "t", &[(0..4000, PLUS)]);
+}
+
+#[test]
 fn a_joined_source_that_has_ended_stops_no_pruning_and_blocks_the_table_if_it_goes_on() {
     let cluster = logs("", &[0..1000, 1000..2000, 2000..3000]);
     grow(&cluster, "txs", 0..1000, PLUS);

@@ -102,6 +102,21 @@ fn known_issue_a_sparse_source_may_have_a_row_only_on_the_middle_one_of_three_fo
     assert_eq!(cluster.numbers("t"), before);
 }
 
+/// The refresh should wait until `swaps` has been imported again, since the new fork may have rows of it.
+#[test]
+fn known_issue_a_source_with_hashes_and_no_rows_in_a_reorg_is_not_in_doubt() {
+    let cluster = Cluster::start("");
+    load(&cluster, "blocks", (0, 2000), 9000, "");
+    let query = "select b as block_number, '0x' || repeat(md5((b * 10)::text), 2) as block_hash \
+                 from range(0, 1900, 10) r(b)";
+    write_query(&cluster, "swaps/x__0_to_1999", query);
+    cluster.ok("import swaps swaps");
+    runs(&cluster, "select block_number, n from blocks left join swaps using (block_number)", "t");
+    load(&cluster, "blocks", (1990, 2000), 1990, "--from-block 1990");
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == reorged());
+}
+
 #[test]
 fn a_join_to_the_copy_of_a_filter_follows_a_reorg_that_misses_that() {
     let cluster = Cluster::start("");
