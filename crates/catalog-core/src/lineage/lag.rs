@@ -113,6 +113,17 @@ impl Lag {
     }
 }
 
+/// All that these rows were made from, through any tables, each with the bundles of it that were read.
+pub(crate) fn origins(records: &dyn Records, rows: &[Applied]) -> Result<Vec<(Input, BundleSet)>> {
+    let read = rows.iter().flat_map(|it| Scope::by_bundle(&it.bundles).inputs(&it.recipe));
+    let (all, _) = with_origins(records, read.collect())?;
+    let own = |(input, scope): (Input, Scope)| {
+        let bundles = input.bundles().intersection(&scope.part);
+        (input, bundles)
+    };
+    Ok(all.into_iter().map(own).collect())
+}
+
 /// Adds all that the rows which were `read` had been made from, and finds the latest `now()` behind them.
 fn with_origins(records: &dyn Records, mut read: Read) -> Result<(Read, Option<UnixMillis>)> {
     let (mut walk, mut followed, mut clock) = (Walk::new(), 0, None);

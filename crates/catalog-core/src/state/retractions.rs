@@ -175,6 +175,12 @@ impl Retractions {
         self.0.iter().filter(|it| it.version.is_some()).map(|it| &it.retraction)
     }
 
+    /// The blocks that have changed by those which came after this version.
+    pub(crate) fn changed_after(&self, version: TableVersion) -> BlockSet {
+        let later = self.0.iter().filter(|it| it.version > Some(version));
+        later.fold(BlockSet::default(), |all, it| all.union(&it.retraction.changed()))
+    }
+
     /// Whether the one that this version made has not been undone.
     pub(crate) fn stands(&self, version: TableVersion) -> bool {
         self.made_by(version).is_some()

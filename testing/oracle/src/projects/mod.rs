@@ -90,7 +90,7 @@ impl Game {
 
     fn make_move(&mut self) -> Verdict {
         let (table, known) = (*MODELS.choose(&mut self.chance).unwrap(), self.any_table());
-        match self.chance.random_range(0..24) {
+        match self.chance.random_range(0..27) {
             0..2 => self.import(1),
             2 => self.refresh()?,
             3 => {
@@ -119,6 +119,9 @@ impl Game {
                 self.rig.deliver_late_requests();
                 self.check_stages()?;
             }
+            13 => self.apply_beside_the_daily_job(table)?,
+            14 => self.overtake_a_switch()?,
+            15 => self.select_in_a_stage(known)?,
             _ if self.stages.is_empty() || self.chance.random_bool(0.25) => {
                 self.edit(table);
                 self.apply_stage()?;
@@ -246,6 +249,26 @@ impl Game {
         self.recipes.get_mut(table).unwrap().turn.take_if(|_| !was_changed);
         self.see("a revert that races its change");
         self.require_nothing_left()
+    }
+
+    /// An append and a refresh come while an apply works.
+    fn apply_beside_the_daily_job(&mut self, table: Name) -> Verdict {
+        self.edit(table);
+        let (id, all) = (self.next(), below(&self.files, |_| true));
+        exits(self.rig.run(&format!("apply p --id a{id} --detach")), 0)?;
+        self.take_files(&all);
+        let earlier = self.tables.clone();
+        self.import(1);
+        self.rig.run(&format!("refresh {SOURCE} --downstream --detach --id r{id}"));
+        exits(self.rig.run(&format!("wait a{id}")), 0)?;
+        // The refresh may be at work still, and only adds blocks.
+        let mut found = self.rig.production();
+        found
+            .iter_mut()
+            .for_each(|(name, rows)| rows.retain(|it, _| earlier[name].contains_key(it)));
+        require_same("beside a refresh", &found, &earlier)?;
+        self.rig.run(&format!("wait r{id}"));
+        self.refresh()
     }
 
     fn require_nothing_left(&self) -> Verdict {

@@ -69,10 +69,10 @@ impl Model {
         } else {
             String::new()
         };
-        format!(
-            "select x.block_number, {value} + {}{fault} as n from {} x{join}",
-            self.plus, self.input
-        )
+        let mut columns = ["x.block_number".into(), format!("{value} + {}{fault} as n", self.plus)];
+        // So that edits move the columns too.
+        columns.rotate_left((self.plus / 1000 % 2) as usize);
+        format!("select {} from {} x{join}", columns.join(", "), self.input)
     }
 
     pub fn rows(&self, tables: &Tables) -> Rows {

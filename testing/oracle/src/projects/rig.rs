@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use itertools::Itertools;
 use rebundle_testkit::{Condition, Deployment, Layout, Output, Shell};
+use reqwest::Method;
 use serde_json::Value;
 
 use super::model::{MODELS, Model, Name, Rows, SOURCE, Tables};
@@ -87,6 +88,22 @@ impl Rig {
             self.cluster.until_whole();
         }
         output
+    }
+
+    /// One request of the operator. The error is a refusal.
+    pub fn ask(&self, method: Method, path: &str, body: &Value) -> Result<String, String> {
+        self.note(format_args!("# {method} {path} {body}"));
+        let connection = self.cluster.client().connection();
+        let url = format!("{}/api/v1/{path}", connection.schedulers[0]);
+        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let request = client.request(method, url).json(body);
+        let request = request.header("Idempotency-Key", path.replace(['/', '?', '='], "-"));
+        self.cluster.block_on(async {
+            let answer = request.bearer_auth(connection.token.expose()).send().await.unwrap();
+            let (status, text) = (answer.status(), answer.text().await.unwrap());
+            assert!(!status.is_server_error(), "{status}: {text}");
+            if status.is_success() { Ok(text) } else { Err(text) }
+        })
     }
 
     /// Gives how many requests have been held back in all.

@@ -6,8 +6,10 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rebundle_model::api::apply::ApplyStatus;
 use rebundle_model::api::stages::{StageState, StageSummary};
+use reqwest::Method;
+use serde_json::{Value, json};
 
-use super::model::{Files, Model, Name, Recipe, Rows, Tables, below, built, difference};
+use super::model::{Files, Model, Name, Recipe, Rows, Tables, below, built, difference, selection};
 use super::rig::Fault;
 use super::{Game, Verdict, exits, require_same};
 
@@ -98,6 +100,30 @@ impl Game {
             self.rig.deliver_late_requests();
         }
         self.check_stages()
+    }
+
+    /// An apply of one model must not take others out of a stage.
+    pub(super) fn select_in_a_stage(&mut self, table: Name) -> Verdict {
+        let Some(name) = self.unpublished() else { return Ok(()) };
+        let selected = selection(&self.files, table);
+        if self.stages[&name].files.keys().any(|it| !selected.contains(it)) {
+            exits(self.rig.run(&format!("apply p --stage {name} --select {table}")), 2)?;
+        }
+        self.check_stages()
+    }
+
+    /// A switch is held up until an apply of its tables has ended, and must then change nothing.
+    pub(super) fn overtake_a_switch(&mut self) -> Verdict {
+        let with_tables = self.stages.iter().filter(|it| !it.1.files.is_empty());
+        let Some((name, stage)) = with_tables.choose(&mut self.chance) else { return Ok(()) };
+        let to = if stage.replaced.is_some() { "staged" } else { "published" };
+        let (request, id) = (json!({"stage": name, "to": to}), self.next());
+        let seq = self.rig.ask(Method::POST, &format!("reservations/s{id}"), &Value::Null)?;
+        self.apply(None)?;
+        match self.rig.ask(Method::PUT, &format!("switches/s{id}?seq={seq}"), &request) {
+            Ok(accepted) => Err(format!("a late switch was accepted: {accepted}")),
+            Err(_) => self.check_stages(),
+        }
     }
 
     /// Each is listed, and has the rows that its last apply or switch left it.

@@ -5,11 +5,13 @@
 //! - `beside`: which of those wait for other runs.
 //! - `passes`: the runs that would make them.
 //! - `stranded`: those that none can make, since a source has been pruned.
+//! - `mixes`: the staged tables that would have two versions of one import.
 //! - `standing`: the recipes that an apply compares its models with.
 
 mod assess;
 mod beside;
 mod graph;
+mod mixes;
 mod passes;
 mod standing;
 mod stranded;
@@ -52,6 +54,10 @@ fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Re
     let present = || Result::Ok(records.find(&keys::last_seq())?.unwrap_or(RunSeq(0)));
     let after = question.after.map_or_else(present, Ok)?;
     let assessor = Assessor::new(records, &graph, question)?;
+    let mixes = match &question.stage {
+        Some(stage) => mixes::find(records, &mut assessor.sources(records), &graph, stage)?,
+        None => BTreeMap::new(),
+    };
     let tables = at_once(records, &graph.nodes, |records, node| {
         let found = &assessor.assessed[&node.table.id];
         Ok(TablePlan {
@@ -63,9 +69,10 @@ fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Re
             later: found.later.clone(),
             beside: found.company.runs.keys().cloned().collect(),
             deferral: found.company.deferral.clone(),
-            work: crate::unless_unreadable(match &found.stranded {
-                Some(stranded) => Err(stranded.refusal()),
-                None => passes::of(records, (question, after), &assessor, node),
+            work: crate::unless_unreadable(match (&found.stranded, mixes.get(&node.table.id)) {
+                (Some(stranded), _) => Err(stranded.refusal()),
+                (None, Some(mix)) => Err(mix.clone()),
+                (None, None) => passes::of(records, (question, after), &assessor, node),
             })?,
         })
     })?;

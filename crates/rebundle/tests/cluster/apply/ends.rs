@@ -96,3 +96,71 @@ fn a_model_that_would_skip_bundles_of_its_table_takes_a_stage() {
     assert_eq!(cluster.numbers("a"), numbers([0, 2], |n| n * 4));
     assert!(changes(&cluster, "").is_empty());
 }
+
+const SUM: &str =
+    "select block_number, a.n + numbers.n as n from a join numbers using (block_number)";
+
+/// `a` joins the lookup `rates`, which has changed since.
+fn behind_its_rates() -> Cluster {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("numbers", 0..3);
+    model(&cluster, "a.sql", "select block_number, n * rate as n from numbers cross join rates");
+    for rate in [2, 3] {
+        cluster.write("rates.csv", format!("rate\n{rate}\n"));
+        cluster.ok("import rates rates.csv --lookup");
+        if rate == 2 {
+            apply(&cluster, "");
+        }
+    }
+    cluster
+}
+
+#[test]
+fn a_stage_may_read_a_stale_input_but_not_beside_the_import_that_has_changed() {
+    let cluster = behind_its_rates();
+    cluster.import_numbers("numbers", [3]);
+    model(&cluster, "b.sql", SUM);
+    apply(&cluster, "--stage pr");
+    assert_eq!(cluster.numbers("pr.b"), numbers(0..3, |n| n * 3));
+
+    model(&cluster, "c.sql", "select block_number, n + rate as n from b cross join rates");
+    cluster
+        .run("apply p --stage pr")
+        .exits(1)
+        .says("two versions of `rates`")
+        .says("`rebundle refresh a`");
+    cluster.run("publish --stage pr").exits(2);
+    cluster.ok("refresh a");
+    apply(&cluster, "--stage pr");
+    assert_eq!(cluster.numbers("pr.c"), numbers(0..4, |n| n * 4 + 3));
+
+    cluster.ok("query 'select block_number, n + 1 as n from numbers where block_number >= 3000' --out fork.parquet");
+    cluster.ok("import numbers fork.parquet --append --from-block 3000 --blocks 3000:4000");
+    cluster.run("publish --stage pr").exits(1).says("two versions of `numbers`");
+}
+
+#[test]
+fn a_stage_may_read_an_input_that_lacks_an_append_to_its_last_bundle() {
+    let cluster = Cluster::start("");
+    append(&cluster, "numbers", 0, 1500);
+    model(&cluster, "a.sql", A);
+    apply(&cluster, "");
+    append(&cluster, "numbers", 1500, 1700);
+    model(&cluster, "b.sql", SUM);
+    apply(&cluster, "--stage pr");
+    assert_eq!(cluster.numbers("pr.b"), Vec::from_iter((0..1500).map(|it| (it, it * 3))));
+}
+
+#[test]
+fn known_issue_a_stage_fails_while_an_input_that_it_reads_whole_lacks_an_append() {
+    let cluster = Cluster::start("");
+    cluster.import_numbers("numbers", 0..2);
+    model(&cluster, "a.sql", A);
+    apply(&cluster, "");
+    cluster.import_numbers("numbers", [2]);
+    model(&cluster, "b.sql", "select * from numbers where n >= (select min(n) from a)");
+    cluster.run("apply p --stage pr").exits(1).says("bring `a` up to date first");
+    cluster.ok("refresh a");
+    apply(&cluster, "--stage pr");
+    assert_eq!(cluster.numbers("pr.b"), numbers(0..3, |n| n));
+}

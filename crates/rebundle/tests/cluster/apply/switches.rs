@@ -28,18 +28,26 @@ fn staged() -> Cluster {
     cluster
 }
 
-/// Takes a place in the order now. The answer sends the request, and says whether that has exited 0.
-fn held_up(cluster: &Cluster, collection: &str, id: &str, body: Value) -> impl FnOnce() -> bool {
+/// Takes a place in the order now. The answer sends the request, and gives the refusal unless that exits 0.
+fn held_up(
+    cluster: &Cluster,
+    collection: &str,
+    id: &str,
+    body: Value,
+) -> impl FnOnce() -> Result<(), String> {
     let models = body["models"].as_array().map_or(0, Vec::len);
     let reserve = format!("/api/v1/reservations/{id}?models={models}");
     let (_, seq) = ask(cluster, Method::POST, &reserve, &Value::Null);
     let (path, wait) = (format!("/api/v1/{collection}/{id}?seq={seq}"), format!("wait {id}"));
-    move || {
-        ask(cluster, Method::PUT, &path, &body).0 == StatusCode::OK && cluster.run(&wait).code == 0
+    move || match ask(cluster, Method::PUT, &path, &body) {
+        (StatusCode::OK, _) => {
+            Some(cluster.run(&wait)).filter(|it| it.code != 0).map_or(Ok(()), |it| Err(it.stderr))
+        }
+        (_, refusal) => Err(refusal),
     }
 }
 
-fn held_switch(cluster: &Cluster, id: &str, to: &str) -> impl FnOnce() -> bool {
+fn held_switch(cluster: &Cluster, id: &str, to: &str) -> impl FnOnce() -> Result<(), String> {
     held_up(cluster, "switches", id, json!({"stage": "pr", "to": to}))
 }
 
@@ -50,7 +58,7 @@ fn an_earlier_switch_does_not_undo_an_apply_that_had_nothing_to_do() {
         let late = held_switch(&cluster, verb, to);
         model(&cluster, "a.sql", &times(factor));
         assert_eq!(apply(&cluster, ""), ["a unchanged done 0"]);
-        assert!(!late());
+        assert!(late().unwrap_err().contains("has had a later"));
         has(&cluster, factor);
         cluster.ok(&format!("{verb} --stage pr"));
         has(&cluster, 5 - factor);
@@ -65,7 +73,7 @@ fn an_earlier_switch_that_lands_first_does_not_supersede_an_apply() {
     let project =
         json!({"models": [{"file": "a.sql", "run": {"function": function, "into": "a"}}]});
     let later = held_up(&cluster, "applies", "later", project);
-    assert!(publish() && later());
+    assert_eq!([publish(), later()], [Ok(()), Ok(())]);
     assert_eq!(outline(&cluster.ok("status later --json")), ["a changed done 3"]);
     has(&cluster, 5);
 }
@@ -77,7 +85,7 @@ fn an_earlier_switch_does_not_undo_one_that_had_nothing_to_do() {
         cluster.ok(&format!("{later} --stage pr"));
         let late = held_switch(&cluster, to, to);
         cluster.ok(&format!("{later} --stage pr"));
-        assert!(!late());
+        assert!(late().unwrap_err().contains("has had a later"));
         has(&cluster, factor);
     }
 }
@@ -93,7 +101,7 @@ fn a_late_drop_or_publish_does_not_undo_an_apply_that_had_nothing_to_do() {
         assert_eq!(apply(&cluster, ""), ["a unchanged done 0"]);
         let (status, answer) =
             ask(&cluster, method, &format!("/api/v1/{path}?revision={revision}"), &body);
-        assert_eq!(status, StatusCode::CONFLICT, "{answer}");
+        assert!(status == StatusCode::CONFLICT && answer.contains("`a`"), "{answer}");
         has(&cluster, 2);
     }
 }

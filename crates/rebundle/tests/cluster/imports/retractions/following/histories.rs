@@ -169,7 +169,8 @@ impl<'a> History<'a> {
     fn logs(&self, blocks: Range<i64>, lane: Option<i64>) -> Vec<Log> {
         let of_block = |block: i64| {
             let fork = self.fork_at(block).unwrap();
-            let mut rng = ChaCha8Rng::seed_from_u64(self.seed << 32 ^ (block << 8 ^ (fork % 1000)) as u64);
+            let mut rng =
+                ChaCha8Rng::seed_from_u64(self.seed << 32 ^ (block << 8 ^ (fork % 1000)) as u64);
             let lanes: &[i64] = match rng.random_bool(self.habits.density) || block == FIRST_BLOCK {
                 true => [&[0][..], &[1], &[0, 1]].choose(&mut rng).unwrap(),
                 false => &[],

@@ -1,0 +1,106 @@
+//! The staged tables that would be made from two versions of one import.
+//!
+//! A stage reads production as it is, since its user may not write that. So an input may be stale in any way, and
+//! is an obstacle only if it has rows of an import that were replaced or retracted, beside that import's later rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rebundle_model::{BlockSet, BundleSet, Problem, StageName, TableId, TableName};
+
+use super::graph::{Graph, Node};
+use crate::lineage::stale::Sources;
+use crate::lineage::{applied, lag};
+use crate::state::keys;
+use crate::state::marks::Input;
+use crate::state::records::{Dependence, Table};
+use crate::state::retractions::Retractions;
+use crate::state::store::Typed;
+use crate::{Records, Result};
+
+/// The imports behind a table.
+#[derive(Clone, Default)]
+struct Behind {
+    /// Those of which it has rows that still stand.
+    present: BTreeSet<TableId>,
+    /// Those of which it has others.
+    earlier: BTreeMap<TableId, Stale>,
+}
+
+#[derive(Clone)]
+struct Stale {
+    import: TableName,
+    /// The table of production that brings its earlier rows.
+    input: TableName,
+}
+
+/// What blocks each such table of this `stage`. `sources` has the imports as the stage reads them.
+pub(super) fn find(
+    records: &dyn Records,
+    sources: &mut Sources,
+    graph: &Graph,
+    stage: &StageName,
+) -> Result<BTreeMap<TableId, Problem>> {
+    let (staged, unstaged): (Vec<_>, Vec<_>) =
+        graph.nodes.iter().partition(|it| stage.holds(&it.table.name));
+    let read = BTreeSet::from_iter(staged.iter().flat_map(|it| it.inputs()).map(|it| it.id));
+    let (mut known, mut found) = (BTreeMap::new(), BTreeMap::new());
+    for node in unstaged.into_iter().filter(|it| read.contains(&it.table.id)) {
+        known.insert(node.table.id, of_production(records, sources, node)?);
+    }
+    for node in staged {
+        let present = node.imports().map(|it| it.id).collect();
+        let mut own = Behind { present, ..Behind::default() };
+        for its in node.inputs().filter_map(|it| known.get(&it.id)) {
+            own.present.extend(&its.present);
+            own.earlier.extend(its.earlier.clone());
+        }
+        if let Some(Stale { import, input }) = own.present.iter().find_map(|it| own.earlier.get(it))
+        {
+            let problem = Problem::conflict(format!(
+                "it would mix two versions of `{import}`: its input `{input}` has rows from before \
+                 that was replaced or retracted"
+            ));
+            let hint = format!("`rebundle refresh {input}` first, or ask one of its writers to");
+            found.insert(node.table.id, problem.hint(hint));
+        }
+        known.insert(node.table.id, own);
+    }
+    Ok(found)
+}
+
+fn of_production(records: &dyn Records, sources: &mut Sources, node: &Node) -> Result<Behind> {
+    let rows = applied::of(records, &node.history, &node.bases)?;
+    let mut behind = Behind::default();
+    for (input, bundles) in lag::origins(records, &rows)? {
+        let Some(import) = sources.table(&input)?.filter(Table::is_import) else { continue };
+        let read = Dependence { bundles, input, is_whole: false };
+        let changed = sources.changed_since(&read)?;
+        if !changed.is_empty() && has_lost_rows(records, &import, &read.input, &changed)? {
+            let stale = Stale { import: import.name, input: node.table.name.clone() };
+            behind.earlier.insert(import.id, stale);
+        } else {
+            behind.present.insert(import.id);
+        }
+    }
+    behind.present.retain(|it| !behind.earlier.contains_key(it));
+    Ok(behind)
+}
+
+/// Whether more than appends have `changed` these bundles of an `import`, since it was `read`.
+fn has_lost_rows(
+    records: &dyn Records,
+    import: &Table,
+    read: &Input,
+    changed: &BundleSet,
+) -> Result<bool> {
+    if import.is_lookup() || import.id != read.id {
+        return Ok(true);
+    }
+    let missing =
+        records.find(&keys::imported_holes(read.id, read.version))?.unwrap_or_default().missing;
+    let retracted = Retractions::load(records, read.id)?.changed_after(read.version);
+    let is_replaced = records.find(&keys::last_replacement(read.id))? > Some(read.version.0);
+    // The file of a bundle that was partial may just have grown.
+    Ok(!retracted.intersection(&BlockSet::from(changed).difference(&missing)).is_empty()
+        || is_replaced && !changed.difference(&missing.bundles()).is_empty())
+}
