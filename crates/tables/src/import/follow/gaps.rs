@@ -30,7 +30,10 @@ impl<'a> Gaps<'a> {
     /// After the last block that it surely has. None if it has none.
     pub fn end_of_source(self) -> Option<u64> {
         let taken = self.replay.files.iter().filter(|it| it.is_taken).map(|it| &it.extract);
-        let last = taken.filter(|it| it.span.end == self.source.end).map(Extract::reach).max();
+        let last = taken
+            .filter(|it| it.is_whole() && it.span.end == self.source.end)
+            .map(Extract::reach)
+            .max();
         (!self.source.covered.is_empty()).then(|| last.unwrap_or(self.source.end))
     }
 

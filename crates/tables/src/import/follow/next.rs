@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use itertools::Itertools;
-use rebundle_model::BlockRange;
+use rebundle_model::{BlockRange, BundleId};
 
 use super::extract::{Extract, doubt_last_blocks};
 use super::folder::Standing;
@@ -48,6 +48,7 @@ impl Attempt {
 
 pub fn next(mut files: Vec<File>, mut source: Source) -> Next {
     doubt_last_blocks(files.iter_mut().map(|it| &mut it.extract).chain(&mut source.files));
+    source.attribute_gone_hashes(&files.iter().map(|it| &it.extract).collect_vec());
     let may_be_shards = source.is_sharded() || are_shards(&files);
     for File { extract, is_taken, .. } in &mut files {
         *is_taken = source.first_lacking(extract).is_none()
@@ -139,6 +140,12 @@ impl Choice<'_> {
         let starts =
             winners.iter().map(|it| it.span.start.max(source.keep_from)).fold(from, u64::min);
         self.replace_lost(replay, from);
+        // An import beside a deleted file would lose the sums by which that one's successor is checked.
+        let before = BlockRange { start: BundleId::of_block(from).first_block(), end: from };
+        if let Some(blocks) = source.lost.intersection(&before.into()).hull() {
+            let is_waiting = self.next.attempts.is_empty();
+            return self.next.remarks.extend(is_waiting.then_some(Remark::Deleted { blocks }));
+        }
         for from in [from, lacking, starts] {
             self.replace_from(replay, from, None);
         }

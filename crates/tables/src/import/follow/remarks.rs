@@ -55,6 +55,10 @@ pub enum Remark {
         file: String,
         from: u64,
     },
+    /// The source's files of these blocks have been deleted from the store.
+    Deleted {
+        blocks: BlockRange,
+    },
     TooLate {
         file: String,
     },
@@ -120,6 +124,9 @@ impl Remark {
             Self::Gone { file, from } => format!(
                 "Waiting for the rows of {file} from block {from} on, which an import from there would lose. \
                  Extract them again"
+            ),
+            Self::Deleted { blocks } => format!(
+                "Waiting for blocks {blocks}, whose files in the store have been deleted. Extract them again"
             ),
             Self::TooLate { file } => format!(
                 "Passing over {file}, which ends over {LONGEST_REORG} blocks back, and shares no hash with the \

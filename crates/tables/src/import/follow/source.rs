@@ -12,7 +12,7 @@ use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet, ProblemKind, TableName};
 use rebundle_sources::file_hashes::{self, FileHashes};
 use rebundle_sources::names;
-use rebundle_sources::series::Layout;
+use rebundle_sources::series::{Label, Layout, Series};
 
 use super::LONGEST_REORG;
 use super::extract::{Extract, Fork};
@@ -128,7 +128,7 @@ impl Source {
     /// in the `shared` blocks.
     fn stand_in(
         &self,
-        (name, label): (String, rebundle_sources::series::Label),
+        (name, label): (String, Label),
         rows: BlockRange,
         shared: &BlockSet,
     ) -> Option<Extract> {
@@ -139,6 +139,25 @@ impl Source {
         let extract = Extract::new(name, label, read.into())?;
         let claimed = extract.claimed.filter(|_| is_recorded);
         Some(Extract { claimed, unsure: shared.difference(&ends), ..extract })
+    }
+
+    /// It does not matter whose an unsure hash was, if the `folder` shows that no partition has rows there any more.
+    pub fn attribute_gone_hashes(&mut self, folder: &[&Extract]) {
+        let is_gone = |block: &u64| {
+            let claims = |series: &Series| {
+                let mut own = folder.iter().filter(|it| it.label.series == *series);
+                own.any(|it| it.claimed.is_some_and(|it| (it.start..it.end).contains(block)))
+            };
+            let mut holders = self.files.iter().filter(|it| it.read.blocks.contains_key(block));
+            holders.all(|it| claims(&it.label.series))
+                && folder.iter().all(|it| !it.read.blocks.contains_key(block))
+        };
+        let near = self.files.iter().filter(|it| self.horizon() < it.span.end);
+        let unsure = near.flat_map(|it| {
+            it.read.blocks.keys().copied().filter(|block| it.unsure.contains(*block))
+        });
+        let gone = BlockSet::of_blocks(unsure.filter(is_gone));
+        self.files.iter_mut().for_each(|it| it.unsure = it.unsure.difference(&gone));
     }
 
     pub fn has(&self, (block, hash): (u64, Fingerprint)) -> bool {
