@@ -18,7 +18,7 @@ pub struct Extract {
     pub span: BlockRange,
     /// The blocks in which it has every row of its series, so that a missing hash means none.
     pub claimed: Option<BlockRange>,
-    /// Its name may leave out the last block of its span.
+    /// The last block of its span is left to the next file.
     pub is_exclusive: bool,
     pub read: Arc<FileHashes>,
     /// For a file that cannot be read any more: those of its recorded hashes that may be another file's.
@@ -165,9 +165,11 @@ pub fn doubt_last_blocks<'a>(files: impl Iterator<Item = &'a mut Extract>) {
     );
     for file in files {
         let Some(BlockRange { start, end }) = file.label.blocks else { continue };
-        file.is_exclusive = start + 1 < end
+        let is_doubted = start + 1 < end
             && !file.read.blocks.contains_key(&(end - 1))
             && starts.contains(&(end - 1, file.label.series.clone()));
-        file.claimed.iter_mut().for_each(|it| it.end -= u64::from(file.is_exclusive));
+        file.claimed.iter_mut().for_each(|it| it.end -= u64::from(is_doubted));
+        // Among cryo's names, the later one is most likely an orphan's, and no file of that block will come.
+        file.is_exclusive = is_doubted && !file.name.contains("_to_");
     }
 }

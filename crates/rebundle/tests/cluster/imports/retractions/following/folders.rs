@@ -287,3 +287,16 @@ fn a_follower_refreshes_while_it_still_has_files_to_import() {
         (cluster.numbers("t").len() == 200).then_some(()).ok_or(())
     });
 }
+
+#[test]
+fn an_orphan_that_begins_with_a_quiet_last_block_makes_no_gap_of_it() {
+    let cluster = Cluster::start("");
+    let mut folder = Folder::new(&cluster, "logs", false);
+    folder.export(&named(0..20), &logs([5, 15], 0, 0));
+    folder.export(&named(20..30), &[]);
+    cluster.ok("import logs logs");
+    folder.export(&named(10..21), &logs([15], 1, 0));
+    folder.export(&named(21..40), &logs([35], 1, 0));
+    let chain = [logs([5], 0, 0), logs([15, 35], 1, 0)];
+    until_it_has(&cluster, &mut follow(&cluster, &folder), "logs", &chain);
+}
