@@ -8,6 +8,6 @@
 
 **Fix:** It spares those that may be of its fork, and [all go in one import](../choosing-files.md).
 
-**Test:** `a_reorgs_shards_and_ranges_may_land_a_look_apart_and_in_any_order`.
+**Test:** `a_reorgs_shards_may_land_a_look_apart`, `a_reorgs_ranges_may_land_in_any_order`.
 
 **Cost:** A reorg waits until its files reach the source's last one.

@@ -17,6 +17,7 @@ use itertools::Itertools;
 use rebundle_client::{Client, Error};
 use rebundle_model::api::revisions::{CHANGED_MEANWHILE, Collection};
 use rebundle_model::api::tables::Import;
+use rebundle_model::layout::UploadKey;
 use rebundle_model::table::TableVersion;
 use rebundle_model::{
     BlockRange, BlockSet, DEFAULT_BLOCK_COLUMN, Problem, ProblemKind, TableId, TableName,
@@ -130,13 +131,12 @@ impl Follower {
     /// See [`Source::lost`].
     fn lost(&self) -> BlockSet {
         let (end, location) = (self.end(), &self.options.location);
-        let is_lost = |name: String| {
-            name.starts_with("s3://")
-                && name.starts_with(location)
-                && !self.folder.files.contains_key(&name)
-        };
+        let is_lost =
+            |name: String| name.starts_with(location) && !self.folder.files.contains_key(&name);
         let listed = self.source.iter().flat_map(|it| &it.import.listing.files);
         let last = listed.filter(|it| it.blocks.end + FILES_KEPT_FOR > end);
+        // A copy of some of its rows is named for the folder too.
+        let last = last.filter(|it| UploadKey::parse(&it.key).is_none());
         last.filter(|it| is_lost(names::shown(it))).map(names::span).collect()
     }
 

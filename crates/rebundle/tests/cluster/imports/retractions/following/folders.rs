@@ -98,7 +98,7 @@ fn a_reorg_may_only_take_a_files_last_log_and_files_may_be_empty() {
 }
 
 #[test]
-fn a_reorgs_shards_and_ranges_may_land_a_look_apart_and_in_any_order() {
+fn a_reorgs_shards_may_land_a_look_apart() {
     let cluster = Cluster::start("");
     let mut folder = Folder::new(&cluster, "shards", false);
     (0..2)
@@ -112,7 +112,11 @@ fn a_reorgs_shards_and_ranges_may_land_a_look_apart_and_in_any_order() {
         folder.export(&format!("2/part-{lane}.parquet"), &again);
         until_it_has(&cluster, &mut follower, "shards", &chain);
     }
+}
 
+#[test]
+fn a_reorgs_ranges_may_land_in_any_order() {
+    let cluster = Cluster::start("");
     let mut folder = Folder::new(&cluster, "seam", false);
     export_dense(&mut folder, [0, 100, 200]);
     let mut follower = follow(&cluster, &folder);
