@@ -18,7 +18,7 @@ use rebundle_node::Settings;
 use tokio::sync::Mutex;
 
 use crate::bucket::unless_gone;
-use crate::{Shared, multipart, stored};
+use crate::{Shared, memos, multipart, stored};
 
 /// Keeps each transaction and each read of the state short, since commits wait behind them.
 const RECORDS_AT_ONCE: usize = 1000;
@@ -169,8 +169,9 @@ impl Collector {
     ) -> Result<Vec<Path>> {
         let bucket = &self.shared.bucket;
         let delete_garbage = |objects: Vec<Result<ObjectMeta>>| async move {
-            let objects = objects.into_iter().collect::<Result<_>>()?;
-            let garbage = self.garbage(objects, forgotten, |it| it.location.to_string()).await?;
+            let mut objects = objects.into_iter().collect::<Result<_>>()?;
+            let mut garbage = memos::take_outdated(&self.shared, &mut objects).await?;
+            garbage.extend(self.garbage(objects, forgotten, |it| it.location.to_string()).await?);
             let is_mark = |it: &ObjectMeta| it.location.as_ref().ends_with(layout::BEGUN);
             let (marks, files): (Vec<_>, Vec<_>) = garbage.into_iter().partition(is_mark);
             bucket.delete(files.iter().map(|object| object.location.clone()).collect()).await?;

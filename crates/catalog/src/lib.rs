@@ -21,6 +21,7 @@ mod inspector;
 mod lines;
 mod link;
 mod listings;
+mod memos;
 mod metrics;
 mod multipart;
 mod publish;

@@ -98,6 +98,18 @@ pub fn memo(table_id: TableId, bundle: BundleId, start: u64) -> String {
     format!("{}/{:x}/memos/{}.{start}", table(table_id), bundle.0 % SHARDS, bundle.first_block())
 }
 
+/// Together they hold a table's memos.
+pub fn memo_folders(table_id: TableId) -> impl Iterator<Item = String> {
+    (0..SHARDS).map(move |shard| format!("{}/{shard:x}/memos/", table(table_id)))
+}
+
+/// None unless it is the key of a memo.
+pub fn table_of_memo(key: &str) -> Option<TableId> {
+    let mut parts = key.strip_prefix(TABLES)?.split('/');
+    let (table, folder) = (parts.next()?, parts.nth(1)?);
+    (folder == "memos").then(|| table.parse().ok().map(TableId))?
+}
+
 /// Together they hold the filters of an import's files.
 pub fn filter_folders(table_id: TableId) -> impl Iterator<Item = String> {
     (0..SHARDS).map(move |shard| format!("{}/{shard:x}/filters/", table(table_id)))

@@ -117,6 +117,19 @@ pub fn garbage(
     Ok(judged.collect())
 }
 
+/// When each of these `tables` last got another function, while its older memos are still looked for.
+pub fn changes_of_function(
+    records: &dyn Records,
+    tables: &[TableId],
+) -> Result<BTreeMap<TableId, UnixMillis>> {
+    let areas = tables.iter().map(|id| keys::sweep(&Area::Memos(*id, UnixMillis::default())));
+    let change = |sweep: Sweep| match sweep.area {
+        Area::Memos(table, at) => Some((table, at)),
+        _ => None,
+    };
+    Ok(records.find_many(areas)?.into_iter().flatten().filter_map(change).collect())
+}
+
 /// Has the next pass look at `area`.
 pub(crate) fn schedule(txn: &mut Txn, area: Area) {
     txn.put(keys::sweep(&area), &Sweep { area, due: txn.now, round: 0 });

@@ -296,7 +296,12 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     if let (Some(remaking), Act::Function(read)) = (request.remaking(), &act) {
         remake::record(txn, (&request.run, seq), remaking, read)?;
     } else {
-        if txn.find(&keys::run(&target.newest_run))?.is_some_and(|newest| newest.opened.seq > seq) {
+        let newest = txn.find(&keys::run(&target.newest_run))?;
+        let is_rerun = matches!(&act, Act::Function(it) if !it.is_update && !it.is_repair);
+        if is_rerun && newest.as_ref().is_some_and(|newest| newest.digest != request.digest) {
+            collect::schedule(txn, Area::Memos(table.id, txn.now));
+        }
+        if newest.is_some_and(|newest| newest.opened.seq > seq) {
             txn.rare(Rare::OpenedBehindNewerRun);
         } else {
             target.newest_run = request.run.clone();

@@ -28,6 +28,8 @@ pub struct Offer {
 pub enum Area {
     Run(TableId, RunId),
     Listings(TableId),
+    /// With the time when the table last got another function.
+    Memos(TableId, UnixMillis),
     Table(TableId),
     Uploads(TableName),
 }
@@ -39,6 +41,7 @@ impl Area {
             Self::Run(table, run) => {
                 layout::data_folders(*table).map(|folder| format!("{folder}/{run}.")).collect()
             }
+            Self::Memos(table, _) => layout::memo_folders(*table).collect(),
             Self::Listings(_) | Self::Table(_) | Self::Uploads(_) => vec![self.prefix()],
         }
     }
@@ -48,6 +51,7 @@ impl Area {
         match self {
             Self::Run(table, run) => format!("{}/data/{run}.", layout::table(*table)),
             Self::Listings(table) => format!("{}/", layout::listings(*table)),
+            Self::Memos(table, _) => format!("{}/memos/", layout::table(*table)),
             Self::Table(table) => format!("{}/", layout::table(*table)),
             Self::Uploads(table) => format!("{}/", layout::uploads(table)),
         }

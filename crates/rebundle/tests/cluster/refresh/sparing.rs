@@ -211,3 +211,18 @@ fn the_time_in_a_source_is_an_input_and_a_stamp_in_sql_is_none() {
     let times = cluster.ok("query --csv 'select count(distinct made) as n from aged'").stdout;
     assert_eq!(times, "n\n1\n");
 }
+
+#[test]
+fn memos_are_collected_once_their_table_has_another_function() {
+    let cluster = Cluster::start("--workers 1 --slots 1");
+    swaps(&cluster, 0, 3000, "");
+    tokens(&cluster, "(0, 18), (1, 6)", "");
+    let memos = || {
+        cluster.ok("gc");
+        cluster.objects("tables/").iter().filter(|it| it.contains("/memos/")).count()
+    };
+    run(&cluster, &[("units", TOKENS), ("others", TOKENS), ("units", TOKENS)]);
+    assert_eq!(memos(), 6);
+    run(&cluster, &[("units", ", token as n from swaps s")]);
+    assert_eq!(memos(), 3);
+}
