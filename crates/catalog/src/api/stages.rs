@@ -152,6 +152,7 @@ async fn guard(
     switch: &Switch,
     (name, staged): (TableName, TableName),
 ) -> Result<()> {
+    const OPTION: &str = "`--allow-other-chain`";
     let Switch { request, user, .. } = switch;
     match request.to {
         StageState::Published => {
@@ -162,6 +163,13 @@ async fn guard(
                 (request.allow_shrink, false),
             )
             .await
+            .map_err(|problem| match problem.hint.as_ref().is_some_and(|it| it.contains(OPTION)) {
+                true => problem.hint(format!(
+                    "a stage changes no table's chain or fork. If that is meant, run the model's file \
+                     `--into {name}` with {OPTION}, and apply the stage again"
+                )),
+                false => problem,
+            })
         }
         StageState::Staged => {
             publish::refuse_damaged_predecessor(shared, Asker::User(user.clone()), &name).await
