@@ -1,7 +1,7 @@
 //! A project is accepted whole or not at all, and a model that fails stops only those below it.
 
 use rebundle_model::api::runs::RunStatus;
-use rebundle_testkit::numbers;
+use rebundle_testkit::{Cluster, numbers};
 
 use super::{A, B, apply, changes, model, outline, three_levels};
 
@@ -94,4 +94,22 @@ fn a_half_rewritten_model_blocks_only_those_below_and_is_run_again_when_its_file
     cluster.run("apply p").exits(1).says("`--allow-shrink`");
     apply(&cluster, "--allow-shrink");
     assert_eq!(cluster.numbers("dex.c"), [(0, 1)]);
+}
+
+#[test]
+fn a_model_drops_a_chain_by_the_run_that_its_refusal_names() {
+    let cluster = Cluster::start("");
+    for (name, chain) in [("old", 1), ("kept", 2)] {
+        cluster.import_numbers(name, 0..2);
+        cluster.ok(&format!("declare {name} --chain {chain}"));
+    }
+    model(&cluster, "t.sql", "select * from old union all select * from kept");
+    cluster.ok("apply p");
+    model(&cluster, "t.sql", "select * from kept");
+    cluster.ok("apply p --stage s");
+    cluster.run("publish --stage s").says("run the model's file `--into t` with");
+    cluster.run("apply p").exits(2).says("`rebundle run t.sql --into t --allow-other-chain`");
+    cluster.ok("run p/t.sql --into t --allow-other-chain");
+    cluster.ok("apply p");
+    assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n));
 }

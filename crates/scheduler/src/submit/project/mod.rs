@@ -406,12 +406,16 @@ impl<'a> Faults<'a> {
         Ok(all)
     }
 
-    fn add(&mut self, table: &TableName, problem: Problem) {
-        self.found.push(Fault {
-            file: self.files[table].into(),
-            table: Some(table.clone()),
-            problem,
-        });
+    fn add(&mut self, table: &TableName, mut problem: Problem) {
+        let file = self.files[table].to_string();
+        if let Some(hint) = problem.hint.as_mut().filter(|it| it.contains("`--allow-other-chain`"))
+        {
+            *hint += &format!(
+                ". `apply` has no such option, so run this model once from the project's folder, with the options \
+                 in its header: `rebundle run {file} --into {table} --allow-other-chain`"
+            );
+        }
+        self.found.push(Fault { file, table: Some(table.clone()), problem });
     }
 
     /// Each has its own way on, so those are part of the message.
