@@ -1,5 +1,6 @@
 //! SQL that reads lookups, or tables with blocks, whole.
 
+mod many_sides;
 mod models;
 
 use rebundle_model::api::nodes::Role;

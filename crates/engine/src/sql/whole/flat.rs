@@ -1,5 +1,7 @@
 //! Rows of a side in memory: a hash table of their keys, and dense columns in the order of key and time.
 
+mod arrays;
+
 use std::cell::LazyCell;
 use std::iter::{repeat_n, zip};
 use std::ops::Range;

@@ -3,10 +3,13 @@
 use std::iter::zip;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BinaryViewArray, Int64Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, BinaryViewArray, Int64Array, UInt8Array, UInt32Array,
+    UInt64Array,
+};
 use arrow::buffer::{Buffer, NullBuffer};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type, UInt64Type};
+use arrow::datatypes::{DataType, Int64Type, UInt8Type, UInt32Type, UInt64Type};
 use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::error::Result;
 use prefetch_index::prefetch_index;
@@ -180,6 +183,28 @@ impl Default for KeySet {
 }
 
 impl KeySet {
+    pub fn to_arrays(&self) -> [ArrayRef; 4] {
+        let slots = self.slots.iter().flat_map(|&(hash, number)| [hash, number]);
+        [
+            Arc::new(UInt32Array::from_iter_values(slots)),
+            Arc::new(UInt8Array::from(self.bytes.clone())),
+            Arc::new(UInt32Array::from(self.starts.clone())),
+            Arc::new(UInt64Array::from(vec![self.width as u64, self.len as u64])),
+        ]
+    }
+
+    pub fn from_arrays([slots, bytes, starts, sizes]: [ArrayRef; 4]) -> Self {
+        let (slots, _) = slots.as_primitive::<UInt32Type>().values().as_chunks();
+        let size = |at| sizes.as_primitive::<UInt64Type>().value(at) as usize;
+        Self {
+            slots: slots.iter().map(|&[hash, number]| (hash, number)).collect(),
+            bytes: bytes.as_primitive::<UInt8Type>().values().to_vec(),
+            starts: starts.as_primitive::<UInt32Type>().values().to_vec(),
+            width: size(0),
+            len: size(1),
+        }
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }

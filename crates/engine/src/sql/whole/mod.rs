@@ -15,6 +15,7 @@ mod joins;
 mod keys;
 mod listed;
 mod matches;
+mod openings;
 mod part;
 mod per_bundle;
 mod periods;

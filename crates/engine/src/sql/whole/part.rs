@@ -12,6 +12,8 @@ use super::side::Shape;
 use super::{Sides, Unbound};
 use crate::Fault;
 
+const CONSUMER: &str = "a lookup's rows";
+
 pub enum Part {
     Flat(Box<Charged>),
     Indexed(Box<Indexed>),
@@ -32,6 +34,12 @@ pub enum Keep<'a> {
 }
 
 impl Charged {
+    pub fn of(flat: Flat, bytes: usize, sides: &Sides) -> Self {
+        let memory = MemoryConsumer::new(CONSUMER).register(sides.pool());
+        memory.resize(bytes);
+        Self { flat, memory }
+    }
+
     /// None if its rows are of other types, or take more than this `room`.
     pub async fn build(
         shape: &Shape,
@@ -40,7 +48,7 @@ impl Charged {
         sides: &Sides,
     ) -> Result<Option<Self>, Fault> {
         let Some(layout) = shape.layout()?.filter(|_| room > 0) else { return Ok(None) };
-        let memory = MemoryConsumer::new("a lookup's rows").register(sides.pool());
+        let memory = MemoryConsumer::new(CONSUMER).register(sides.pool());
         let read = async |frugal| {
             let mut rows = match keep {
                 Keep::Latest(Some(earlier)) => earlier.reopen(),

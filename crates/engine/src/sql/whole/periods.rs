@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use super::keys::{Times, ordinals, values_at};
 use super::matches::Matches;
+use super::openings::Opening;
 use super::part::{Charged, Keep, Part};
 use super::probe::LIGHT_BYTES;
 use super::reach::Reach;
@@ -56,7 +57,7 @@ pub struct Periods {
     /// How often parts have been read for such probes, by the multiple of a part's rows at which they began.
     reads: Mutex<HashMap<u64, u32>>,
     /// By their periods.
-    openings: Mutex<BTreeMap<usize, Arc<Charged>>>,
+    openings: Mutex<BTreeMap<usize, Arc<Opening>>>,
     /// The whole side, once it has too many keys for an opening.
     all: OnceLock<Arc<Part>>,
 }
@@ -222,7 +223,8 @@ impl Periods {
         };
         let (start, mut opening) = (periods.start, None);
         if self.shape.as_of.is_some() && start > 0 {
-            opening = self.openings.lock().get(&start).cloned();
+            let known = self.openings.lock().get(&start).cloned();
+            opening = known.map(|it| it.rows(&self.sides)).transpose()?;
             if opening.is_none() {
                 let this = Arc::clone(self);
                 opening = wait_for(async move { this.open(start).await })?;
@@ -257,7 +259,8 @@ impl Periods {
     async fn open(&self, period: usize) -> Result<Option<Arc<Charged>>, Fault> {
         let earlier =
             self.openings.lock().range(..period).next_back().map(|(a, b)| (*a, b.clone()));
-        let (start, mut opening) = earlier.unzip();
+        let (start, opening) = earlier.unzip();
+        let mut opening = opening.map(|it| it.rows(&self.sides)).transpose()?;
         let (mut start, stride) = (start.unwrap_or(0), self.cuts.len().div_ceil(MILESTONES));
         while start < period {
             let end = period.min((start + 1).next_multiple_of(stride));
@@ -269,17 +272,19 @@ impl Periods {
                 self.openings.lock().clear();
                 return Ok(None);
             };
-            self.keep_opening(end, opening.insert(Arc::new(next)));
+            let next = Opening::new(next);
+            self.keep_opening(end, &next);
+            opening = Some(next.rows(&self.sides)?);
             start = end;
         }
         Ok(opening)
     }
 
     /// When they take too much memory, the one goes that is nearest to the next.
-    fn keep_opening(&self, period: usize, opening: &Arc<Charged>) {
+    fn keep_opening(&self, period: usize, opening: &Arc<Opening>) {
         let (mut all, room) = (self.openings.lock(), self.sides.memory() / 16);
         all.insert(period, Arc::clone(opening));
-        while all.len() > 2 && all.values().map(|it| it.flat.memory()).sum::<usize>() > room {
+        while all.len() > 2 && all.values().map(|it| it.memory).sum::<usize>() > room {
             let pairs = all.keys().copied().tuple_windows().filter(|(it, _)| *it != period);
             let (nearest, _) = pairs.min_by_key(|(a, b)| b - a).expect("there are two pairs");
             all.remove(&nearest);

@@ -13,6 +13,7 @@ use rebundle_model::connection::StoreAccess;
 use rebundle_sql::any_node;
 
 use super::indexed::MAX_INDEX_BYTES;
+use super::openings::Resident;
 use super::part::Part;
 use super::periods::Periods;
 use super::side::Shape;
@@ -32,6 +33,7 @@ pub struct Lookups {
     pub(super) periods: Registry<Identity, Periods>,
     /// By a table's fingerprint, and a column's name.
     pub(super) bounds: Registry<(u128, String), Bounds>,
+    pub(super) openings: Resident,
     /// Of all sides that are read by the period. The one that was used last comes last.
     kept: Mutex<VecDeque<(PartKey, Arc<Part>)>>,
 }
@@ -79,6 +81,7 @@ impl Lookups {
             wholes: Registry(Mutex::default()),
             periods: Registry(Mutex::default()),
             bounds: Registry(Mutex::default()),
+            openings: Resident::default(),
             kept: Mutex::default(),
         }
     }
