@@ -132,7 +132,7 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
     refresh::to_the_end(global, client, status, &args.follow, ctrl_c).await
 }
 
-/// Says how one of its runs was undone.
+/// Says how one of its runs was undone, or which table has gone that needed no run.
 async fn first_undone(
     client: &Client,
     status: &ApplyStatus,
@@ -145,7 +145,13 @@ async fn first_undone(
             }
         }
     }
-    Ok(None)
+    let tables = client.tables().await?;
+    let is_gone = |model: &&ModelStatus| {
+        model.state == ModelState::Done
+            && model.staged_as.is_none()
+            && tables.iter().all(|it| it.pin.name != model.table)
+    };
+    Ok(status.tables.iter().find(is_gone).map(|it| format!("`{}` has been dropped", it.table)))
 }
 
 /// They come first, since the models are checked against their columns. An unchanged one makes no new version.

@@ -87,7 +87,7 @@ fn the_repeat_of_an_apply_that_was_undone_fails() {
 
     cluster.ok("apply p --id again");
     assert_eq!(cluster.numbers("a"), numbers(0..3, |n| n * 3));
-    cluster.ok("drop a");
+    cluster.ok("drop dex.c");
     cluster.run("apply p --id again --detach").exits(1).says("has been dropped");
 }
 

@@ -1,5 +1,7 @@
 //! New blocks come while a rerun is at work. The oracle has the many orders of their commits.
 
+use futures::TryStreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::refresh::{RefreshStatus, StaleRange, TableState};
 use rebundle_model::api::runs::RunState;
@@ -102,6 +104,43 @@ fn a_cancel_ends_no_other_refresh_and_the_work_stops_with_the_last() {
         }
         assert_eq!((status("first"), status("second").state), (first, RunState::Cancelled));
     }
+}
+
+/// What each write of the scheduler's state holds, in their order.
+fn writes(cluster: &Cluster) -> Vec<String> {
+    let settings = rebundle_node::Settings::read(&cluster.path("cluster/nodes/scheduler-1.toml"));
+    let store = rebundle_s3::connect(settings.unwrap().state_access()).unwrap();
+    let objects: Vec<_> = cluster.block_on(store.list(None).try_collect()).unwrap();
+    let mut keys = Vec::from_iter(objects.into_iter().map(|it| it.location));
+    keys.retain(|it| it.as_ref().contains("/scheduler/") && it.as_ref().contains("/wal/"));
+    keys.sort();
+    let unpack = |key| {
+        let bytes = cluster.block_on(async { store.get(key).await?.bytes().await }).unwrap();
+        let mut records = bytes.to_vec();
+        for at in (0..bytes.len()).filter(|at| bytes[*at..].starts_with(b"\x28\xb5\x2f\xfd")) {
+            let _other_bytes_follow = zstd::stream::copy_decode(&bytes[at..], &mut records);
+        }
+        String::from_utf8_lossy(&records).into_owned()
+    };
+    keys.iter().map(unpack).collect()
+}
+
+#[test]
+fn a_handover_and_a_cancel_each_change_both_refreshes_in_one_write() {
+    let (cluster, _gate) = with_a_rerun(2);
+    append(&cluster, "numbers", 2500, 2800);
+    cluster.ok(&format!("{DAILY} --id first"));
+    cluster.ok(&format!("{DAILY} --id second"));
+    eventually("it has handed over", || {
+        cluster.json::<RefreshStatus>("status second").continued_by.ok_or("not yet")
+    });
+    cluster.ok("cancel second");
+
+    let (writes, taken_over) = (writes(&cluster), r#""continues":["second"]"#);
+    let first_with = |text| writes.iter().find(|it| it.contains(text)).unwrap();
+    assert!(first_with(taken_over).contains(r#""continued_by":"first""#));
+    let cancel = first_with(r#""withdrawn":{"run":"second""#);
+    assert!(cancel.contains(r#""run":"first""#) && !cancel.contains(taken_over));
 }
 
 #[test]
