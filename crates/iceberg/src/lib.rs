@@ -46,7 +46,7 @@ impl Moment {
         question: impl FnOnce(&dyn Records) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let records = self.0.clone();
-        tokio::task::spawn_blocking(move || question(&*records)).await.map_err(failed)?
+        rebundle_node::reads::in_turn(move |_| question(&*records)).await
     }
 }
 
