@@ -28,6 +28,6 @@ A withdrawal is a new request about an earlier one, so a key does not order it. 
 
 - Two more writes to the state for each change, and one for a refused submit. An accepted submit costs one read.
 - Up to 10,000 answers for each user at each role, of at most 16 KiB. A copy that comes later than that counts as a new try.
-- A caller that sends no key keeps 0.2.0's rules, and [their faults](bugs/copies-without-a-key-act-later.md).
+- A change without a key is [refused](bugs/copies-without-a-key-act-later.md), since 0.9.0.
 
 The layer is outside the state machines, so the simulator does not cover it.

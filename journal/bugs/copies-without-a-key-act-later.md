@@ -1,10 +1,8 @@
 # The copy of a request without a key acts later
 
-This is open, for programs that call the HTTP API without an `Idempotency-Key`. No server can mend it and keep them working.
-
 **Found by:** An independent test of the clients.
 
-**How it shows:** A submit, `resume` or `close` is refused, and a copy of it arrives once the reason has passed. The copy of a drop is
+**How it showed:** A submit, `resume` or `close` is refused, and a copy of it arrives once the reason has passed. The copy of a drop is
 refused for what the first did. The copy of a withdrawal that names no `seq` takes a later submit of that ID.
 
 **Cause:** In each row below, the server gets the same bytes in the same order from a proxy's copy and from a program that
@@ -24,8 +22,8 @@ follows the released documents. The two need opposite answers.
 - No default can change either. 0.7.0's documents say that without a key each copy is a new try, and that a withdrawal without `seq` takes every reservation.
 - Time and connections tell nothing. A proxy can hold a copy for longer than a program waits, and pools its connections.
 
-**What was fixed:** `examples/drive_run.py` sent no key, so it could exit 2 and have its run accepted later. It now sends one,
-and takes a new one after a final answer.
+**Fix:** A change without a key gets a 400, before anything is done. Requests that only ask need none, and their answers are no longer recorded.
 
-**Test:** `a_submit_of_the_python_example_stays_refused_though_an_earlier_try_arrives_later`, which failed without that.
-`crates/rebundle/tests/cluster/known_issues/requests.rs` is expected to fail for the rest.
+**Test:** `copies::a_change_without_a_key_is_refused_and_a_question_is_not`, in the place of two tests of the known issue.
+
+**Cost:** Programs that send no key must add the header. The commands, the Python client and the web page send one.

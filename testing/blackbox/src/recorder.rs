@@ -168,6 +168,7 @@ impl<'a> Recorder<'a> {
         let http = (http_client(&url, None).unwrap())
             .request(method, format!("{url}/api/v1/{path}"))
             .bearer_auth(self.cluster.client().connection().token.expose())
+            .header("idempotency-key", rebundle_testkit::new_key())
             .timeout(HTTP_TIMEOUT);
         let http = if let Some(body) = body { http.json(body) } else { http };
         let exchange = async {
@@ -199,6 +200,7 @@ impl<'a> Recorder<'a> {
         let http = (http_client(&url, None).unwrap())
             .request(method.parse().unwrap(), format!("{url}/api/v1/{path}"))
             .header("authorization", format!("{scheme} {secret}"))
+            .header("idempotency-key", rebundle_testkit::new_key())
             .timeout(HTTP_TIMEOUT);
         let request =
             Request::AsUser { user, in_session, method: method.into(), path: path.into() };

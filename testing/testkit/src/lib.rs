@@ -95,3 +95,9 @@ pub fn python_script(script: &str) -> Command {
     command.args(["-c", &format!("{script}\n{end}")]);
     command
 }
+
+/// An `Idempotency-Key` that this process has not used, so that a request is no copy of another.
+pub fn new_key() -> String {
+    static USED: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+    USED.fetch_add(1, std::sync::atomic::Ordering::Relaxed).to_string()
+}

@@ -323,6 +323,7 @@ async fn an_analyst_reads_everything_and_changes_only_their_own_tables() {
     let new_user = reqwest::Client::new()
         .post(format!("{}/api/v1/users?revision=0", cluster.node.url()))
         .bearer_auth(cluster.identity.operator_token.expose())
+        .header("idempotency-key", "ada")
         .json(&NewUser { name: id("ada"), writable: vec![id("ada.*")] });
     let Connection { token, .. } = new_user.send().await.unwrap().json().await.unwrap();
     let ada = Client::new(Connection { token, ..cluster.client.connection().clone() }).unwrap();

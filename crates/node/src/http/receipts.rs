@@ -1,6 +1,6 @@
 //! Gives every copy of a changing request the first one's answer.
 //!
-//! A request that names a key has its answer recorded before it is sent. So a refusal is final: no
+//! Such a request must name a key, under which its answer is recorded before it is sent. So a refusal is final: no
 //! copy acts later, when there is room or the obstacle has gone. And the copy of a request that has
 //! acted is not refused for what it did itself.
 //!
@@ -66,8 +66,10 @@ fn keeps(head: &Parts) -> Option<Keeps> {
     let segments: Vec<_> = head.uri.path().strip_prefix("/api/v1/")?.split('/').collect();
     match (head.method.as_str(), segments.as_slice()) {
         ("GET" | "HEAD", _)
-        | (_, ["reservations", _] | ["dry-run" | "gc" | "sessions" | "uploads"])
-        | (_, ["tables", _, "draft" | "mend-metadata" | "verify"]) => None,
+        | (_, ["reservations", _] | ["gc" | "sessions" | "uploads"])
+        | (_, ["dry-run" | "dry-refresh" | "dry-apply" | "forks" | "pins"])
+        | (_, ["tables", _, "draft" | "examined" | "hashes" | "import-pages"])
+        | (_, ["tables", _, "mend-metadata" | "verify"]) => None,
         ("PUT", ["runs", _]) => Some(Keeps::OnlyRefusal),
         ("POST", ["users"]) => Some(Keeps::AllButSuccess),
         _ => Some(Keeps::All),
@@ -86,10 +88,14 @@ pub async fn answer_once(
     next: Next,
 ) -> Result<Response, ApiError> {
     let (mut head, body) = request.into_parts();
-    let Some((keeps, key)) = keeps(&head).zip(key(&head.headers)) else {
+    let Some(keeps) = keeps(&head) else {
         return Ok(next.run(Request::from_parts(head, body)).await);
     };
     let user = Caller::from_request_parts(&mut head, &()).await?.name();
+    let Some(key) = key(&head.headers) else {
+        body::discard(body.into_data_stream()).await;
+        return Err(keyless().into());
+    };
     let id =
         const_hex::encode(Sha256::digest(format!("{user} {key} {} {}", head.method, head.uri)));
     let turn = Arc::new(receipts.requests.take(&id).await);
@@ -142,6 +148,11 @@ pub async fn answer_once(
         return Ok(Response::from_parts(head, answer.into()));
     }
     Ok(finally(Response::from_parts(head, Body::from(answer))))
+}
+
+fn keyless() -> Problem {
+    Problem::invalid("this change has no `Idempotency-Key` header, so a copy of it could act later")
+        .hint("add one with a new random value, and give the same value when you send it again")
 }
 
 /// A body that did not arrive says nothing about the request.

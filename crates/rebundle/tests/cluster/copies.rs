@@ -109,3 +109,40 @@ fn a_run_is_rolled_back_though_its_redo_was_reserved_before_it() {
     let rows = cluster.numbers("t");
     assert!(rows.len() == 10 && rows.iter().all(|it| it.0 >= 1000), "{rows:?}");
 }
+
+#[test]
+fn a_change_without_a_key_is_refused_and_a_question_is_not() {
+    let cluster = with_numbers("", 1);
+    let connection = cluster.connection();
+    let keyless = |method: Method, path: &str, body: Value| {
+        let url = format!("{}/api/v1/{path}", connection.schedulers[0]);
+        let request = rebundle_client::http_client(&url, None).unwrap().request(method, url);
+        cluster.block_on(async {
+            let request = request.bearer_auth(connection.token.expose()).json(&body);
+            let answer = request.send().await.unwrap();
+            (answer.status().as_u16(), answer.text().await.unwrap())
+        })
+    };
+    let (_, seq) = keyless(Method::POST, "reservations/r", Value::Null);
+    let revision = keyless(Method::GET, "revisions/tables", Value::Null).1;
+    let function = json!({"language": "sql", "text": "select block_number, n from numbers"});
+    let run = json!({"function": function, "into": "r"});
+    for (method, path, body) in [
+        (Method::PUT, format!("runs/r?seq={seq}"), json!({"function": run})),
+        (Method::POST, "runs/r/cancel?revision=0".into(), Value::Null),
+        (Method::PUT, "refreshes/daily".into(), json!({"tables": ["numbers"]})),
+        (Method::DELETE, format!("tables/numbers?revision={revision}"), Value::Null),
+    ] {
+        let (status, answer) = keyless(method, &path, body);
+        assert!(status == 400 && answer.contains("Idempotency-Key"), "{path}: {status} {answer}");
+    }
+    cluster.run("status r").exits(2);
+    for (path, body) in [
+        ("dry-run", run),
+        ("dry-refresh", json!({"tables": ["numbers"]})),
+        ("pins", json!(["numbers"])),
+    ] {
+        assert_eq!(keyless(Method::POST, path, body).0, 200, "{path}");
+    }
+    assert_eq!(submit(&cluster, "r", &seq).0, 200);
+}

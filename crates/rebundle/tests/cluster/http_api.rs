@@ -25,6 +25,7 @@ pub async fn request(method: Method, url: &str, token: &str, body: &str) -> (Sta
     if matches!(method, Method::PUT | Method::POST) {
         request = request.header("content-type", "application/json").body(body.to_owned());
     }
+    let request = request.header("idempotency-key", rebundle_testkit::new_key());
     let answer = request.bearer_auth(token).send().await.unwrap();
     (answer.status(), answer.text().await.unwrap())
 }

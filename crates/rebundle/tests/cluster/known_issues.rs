@@ -1,4 +1,2 @@
 //! Known issues. Each test asserts today's exact outcome, so it fails once its bug is fixed, or if
 //! it breaks in another way.
-
-mod requests;

@@ -62,19 +62,19 @@ fn bodies_that_never_arrive_hold_up_no_other_users() {
     let cluster = with_numbers("", 1);
     cluster.ok("user add ann --write a");
     let connection = cluster.connection();
-    let stall = |_| {
+    let stall = |key| {
         let address = connection.schedulers[0].trim_start_matches("http://");
         let mut socket = TcpStream::connect(address).unwrap();
         let head = format!(
             "PUT /api/v1/runs/r HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {}\r\n\
-             content-type: application/json\r\ncontent-length: {}\r\n\r\n",
+             idempotency-key: {key}\r\ncontent-type: application/json\r\ncontent-length: {}\r\n\r\n",
             connection.token.expose(),
             16 << 20
         );
         socket.write_all((head + &" ".repeat(70_000)).as_bytes()).unwrap();
         socket
     };
-    let stalled = (0..100).map(stall).collect::<Vec<_>>();
+    let stalled = (0..100_u32).map(stall).collect::<Vec<_>>();
     cluster.write("long.sql", format!("select * from numbers --{}", "x".repeat(1 << 20)));
     cluster.ok("run long.sql --into a --cluster ann.json");
     cluster.ok("run double.sql --into t");

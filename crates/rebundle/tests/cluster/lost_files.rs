@@ -193,6 +193,7 @@ fn after_a_restore_a_late_drop_is_refused_and_forgotten_files_are_collected() {
     let call = |method: Method, path: &str| {
         let url = format!("{}/api/v1/{path}", cluster.active(Role::Catalog).url());
         let request = rebundle_client::http_client(&url, None).unwrap().request(method, url);
+        let request = request.header("idempotency-key", rebundle_testkit::new_key());
         let request = request.bearer_auth(cluster.client().connection().token.expose());
         cluster.block_on(async {
             let answer = request.send().await.unwrap();

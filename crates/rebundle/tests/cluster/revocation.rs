@@ -295,6 +295,7 @@ async fn with_session(scheduler: &str, link: &str, method: Method, path: &str) -
     let session = format!("Session {}", link.trim().split_once("session=").unwrap().1);
     let url = format!("{scheduler}/api/v1/{path}");
     let request = rebundle_client::http_client(&url, None).unwrap().request(method, &url);
+    let request = request.header("idempotency-key", rebundle_testkit::new_key());
     request.header("authorization", session).send().await.unwrap().status().as_u16()
 }
 

@@ -18,7 +18,8 @@ fn begin(url: &str, token: &str, request: &str, body: &Value) -> impl FnOnce() -
         (TcpStream::connect(url.trim_start_matches("http://")).unwrap(), body.to_string());
     let head = format!(
         "{request} HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {token}\r\nexpect: 100-continue\r\n\
-         content-type: application/json\r\ncontent-length: {}\r\n\r\n",
+         idempotency-key: {}\r\ncontent-type: application/json\r\ncontent-length: {}\r\n\r\n",
+        rebundle_testkit::new_key(),
         body.len()
     );
     socket.write_all(head.as_bytes()).unwrap();

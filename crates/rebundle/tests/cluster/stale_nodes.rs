@@ -99,8 +99,10 @@ fn wake_with_requests(cluster: &Deployment, stale: &Node, requests: &[(&str, Str
         socket.set_read_timeout(Some(DEADLINE)).unwrap();
         let head = format!(
             "{request} HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {token}\r\n\
-             connection: close\r\ncontent-type: application/json\r\ncontent-length: {}",
-            body.len()
+             connection: close\r\ncontent-type: application/json\r\ncontent-length: {}\r\n\
+             idempotency-key: {}",
+            body.len(),
+            rebundle_testkit::new_key()
         );
         write!(socket, "{head}\r\n\r\n{body}").unwrap();
         socket

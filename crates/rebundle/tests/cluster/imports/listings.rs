@@ -60,6 +60,7 @@ fn a_long_listing_goes_in_pages_which_outlast_a_restart_and_go_with_their_import
         let base = &connection.schedulers[0];
         let url = format!("{base}/api/v1/tables/long/import?revision={revision}&pages={pages}");
         let request = rebundle_client::http_client(&url, None).unwrap().put(url).json(&rest);
+        let request = request.header("idempotency-key", rebundle_testkit::new_key());
         let request = request.bearer_auth(connection.token.expose());
         cluster.block_on(async { request.send().await }).unwrap().status()
     };
@@ -190,6 +191,7 @@ fn a_repeated_import_without_a_key_succeeds_while_it_stands() {
     let revision = cluster.block_on(cluster.client().revision(Collection::Tables)).unwrap();
     let send = |import: &Import| {
         let request = http.put(format!("{url}?revision={revision}&pages={page}")).json(import);
+        let request = request.header("idempotency-key", rebundle_testkit::new_key());
         cluster.block_on(async { request.bearer_auth(token).send().await }).unwrap().status()
     };
     assert_eq!([send(&import), send(&import)], [200, 200]);
