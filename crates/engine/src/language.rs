@@ -127,11 +127,12 @@ impl Languages {
         &self,
         plan: &RunPlan,
         stage: usize,
+        now: UnixMillis,
         stores: &Stores,
     ) -> Result<StageFunction, Problem> {
-        let RunPlan { function, sources, submitted_at, stages, .. } = plan;
+        let RunPlan { function, sources, stages, .. } = plan;
         let whole = &Whole::new(&plan.whole, &plan.block_column, stores, &self.scratch)?;
-        self.staged(function, sources, whole, *submitted_at, stages).await?.load(stage).await
+        self.staged(function, sources, whole, now, stages).await?.load(stage).await
     }
 
     /// Cuts a function again, into the `stages` that it was found to have.

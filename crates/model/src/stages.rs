@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::job::DataFile;
-use crate::{BUNDLE_BLOCKS, BlockRange, BundleId, TableName};
+use crate::{BUNDLE_BLOCKS, BlockRange, BundleId, TableName, UnixMillis};
 
 /// As many as a bundle has blocks, so that the one job of a whole table counts its positions in them.
 pub const BUCKETS: u64 = BUNDLE_BLOCKS;
@@ -66,6 +66,9 @@ pub struct StageTask {
     /// None stands for all blocks.
     #[serde(default)]
     pub wanted: Option<Wanted>,
+    /// What `now()` returns, if not the run's time. A repair's bundles may be of several days.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub now: Option<UnixMillis>,
 }
 
 /// The bundles that a run computes. Its partials may lack what any other would need.

@@ -12,7 +12,7 @@ use rebundle_model::state::Record;
 use rebundle_model::table::TablePin;
 use rebundle_model::{BundleSet, Problem, RunId, TableId, UnixMillis, list_ranges};
 
-use crate::stored::{self, FunctionSpec, Purpose, Staging};
+use crate::stored::{self, FunctionSpec, Purpose, Staging, Stamped};
 
 /// A repair that can be recorded. It is not tried on a sample, since each of its functions has been.
 #[derive(Clone, Debug)]
@@ -35,6 +35,11 @@ impl CheckedRepair {
         let is_alone = runs.iter().map(|it| &it.0.digest).all_equal()
             && steps.iter().map(|it| &it.whole).all_equal()
             && steps.iter().map(|it| it.bundles.len()).sum::<u64>() <= bundles.len();
+        let stamped = steps.iter().zip_eq(runs).skip(1);
+        let stamped = Vec::from_iter(stamped.map(|(step, (status, _))| Stamped {
+            bundles: step.bundles.clone(),
+            now: status.submitted_at,
+        }));
         let (mut replay, mut last) = (Vec::new(), None);
         for (mut planned, (status, records)) in steps.into_iter().zip_eq(runs) {
             let spec = spec(&planned.run, records)?;
@@ -43,8 +48,8 @@ impl CheckedRepair {
             }
             let spec = spec.of_step(planned.step);
             if spec.staging.is_some() {
-                let (spec, now) = (staged(&planned, spec, is_alone)?, Some(status.submitted_at));
-                let function = FunctionSpec { now, mended, ..spec };
+                let spec = staged(&planned, spec, stamped, is_alone)?;
+                let function = FunctionSpec { now: Some(status.submitted_at), mended, ..spec };
                 return Ok(Self { request, digest: status.digest.clone(), bundles, function });
             }
             replay.push(step(planned, table, &spec, status.submitted_at)?);
@@ -112,7 +117,12 @@ impl CheckedRepair {
 }
 
 /// A function with stages is no step of a bundle's replay. All its stages are run again.
-fn staged(step: &PlannedStep, spec: FunctionSpec, is_alone: bool) -> Result<FunctionSpec, Problem> {
+fn staged(
+    step: &PlannedStep,
+    spec: FunctionSpec,
+    stamped: Vec<Stamped>,
+    is_alone: bool,
+) -> Result<FunctionSpec, Problem> {
     let PlannedStep { run, whole, .. } = step;
     if !is_alone {
         return Err(Problem::conflict(format!(
@@ -124,7 +134,7 @@ fn staged(step: &PlannedStep, spec: FunctionSpec, is_alone: bool) -> Result<Func
         meaning: spec.function.dialect.meaning(),
         sources: readable(&spec.sources, whole, run)?,
         whole: readable(&spec.whole, whole, run)?,
-        staging: spec.staging.map(|it| Staging::new(it.stages, it.read)),
+        staging: spec.staging.map(|it| Staging { stamped, ..Staging::new(it.stages, it.read) }),
         rewrite: true,
         redo: None,
         mandate: None,

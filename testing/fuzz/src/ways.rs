@@ -233,8 +233,9 @@ impl Driver {
             for pair in bounds.windows(2) {
                 let (places, partials) =
                     (BlockRange { start: pair[0], end: pair[1] }, partials.clone());
-                let attempt =
-                    self.slot.run_stage(run, StageTask { stage, places, partials, wanted })?;
+                let attempt = self
+                    .slot
+                    .run_stage(run, StageTask { stage, places, partials, wanted, now: None })?;
                 match is_last || attempt.ending != Some(Ending::Finished) {
                     true => answers.push(self.rows(attempt)?),
                     false => files.extend(attempt.results.into_iter().flat_map(|it| it.files)),

@@ -13,8 +13,9 @@ use rebundle_model::inspection_link::Encoded;
 use rebundle_model::plan::{self, RunPlan};
 use rebundle_model::project::OutlineQuestion;
 use rebundle_model::slot_link::{Check, FootprintQuestion, FromSlot, QueryQuestion, SlotSetup};
+use rebundle_model::stages::StageTask;
 use rebundle_model::worker_link::Ending;
-use rebundle_model::{Problem, RunId};
+use rebundle_model::{Problem, RunId, UnixMillis};
 use tokio::sync::mpsc::{self, UnboundedReceiver};
 
 use super::Outbox;
@@ -141,8 +142,8 @@ struct Runs(HashMap<RunId, Known>);
 struct Known {
     plan: Arc<RunPlan>,
     loaded: Option<Arc<Loaded>>,
-    /// The stage of its latest task.
-    stage: Option<(usize, LoadedStage)>,
+    /// The stage of its latest task, by its number and its time.
+    stage: Option<((usize, UnixMillis), LoadedStage)>,
 }
 
 impl Runs {
@@ -166,17 +167,18 @@ impl Runs {
         languages: &Languages,
         stores: &Stores,
     ) -> Option<LoadedStage> {
-        let at = lease.task.staged.as_ref()?.stage;
+        let StageTask { stage: at, now, .. } = *lease.task.staged.as_ref()?;
         let Some(Known { plan, stage, .. }) = self.0.get_mut(&lease.task.jobs[0].run) else {
             lease.end(0, Ending::Released);
             return None;
         };
-        stage.take_if(|(loaded, _)| *loaded != at);
+        let now = now.unwrap_or(plan.submitted_at);
+        stage.take_if(|(loaded, _)| *loaded != (at, now));
         if stage.is_none() {
             let loaded = planning(async {
-                let function = Arc::new(languages.load_stage(plan, at, stores).await?);
+                let function = Arc::new(languages.load_stage(plan, at, now, stores).await?);
                 let run = Arc::new(Loaded::new(plan, Arc::clone(&function) as _)?);
-                Ok((at, LoadedStage::new(run, function)))
+                Ok(((at, now), LoadedStage::new(run, function)))
             });
             *stage = loaded.await.map_err(|it| lease.end(0, ending(it.into(), false))).ok();
         }

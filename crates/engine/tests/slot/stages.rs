@@ -92,7 +92,7 @@ impl Chain {
             inputs: self.tables.iter().map(|it| it.files.clone()).collect(),
             tables: Vec::new(),
             digests: None,
-            staged: Some(StageTask { stage, places, partials, wanted }),
+            staged: Some(StageTask { stage, places, partials, wanted, now: None }),
         };
         self.slot.send(ToSlot::Run(task.clone()));
         self.slot.follow(&task, |_, _| {}).remove(0)

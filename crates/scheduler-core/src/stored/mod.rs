@@ -46,7 +46,7 @@ pub(crate) use self::job::LogRecord;
 use self::page::{PageId, PageRecord};
 pub use self::run::Staging;
 pub(crate) use self::run::{
-    Allowed, Cost, Ending, FunctionSpec, Header, Purpose, Spec, Stop, Summary,
+    Allowed, Cost, Ending, FunctionSpec, Header, Purpose, Spec, Stamped, Stop, Summary,
 };
 use crate::job::{Job, Stage};
 use crate::jobs::Jobs;

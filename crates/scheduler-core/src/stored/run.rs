@@ -321,11 +321,20 @@ pub struct Staging {
     /// Its bundles before this block keep their rows, and are not computed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) spared_until: Option<u64>,
+    /// For a repair, the bundles whose rows have another time than the rest, since a refresh spared them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) stamped: Vec<Stamped>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub(crate) struct Stamped {
+    pub bundles: BundleSet,
+    pub now: UnixMillis,
 }
 
 impl Staging {
     pub fn new(stages: Vec<Stage>, read: BlockRange) -> Self {
-        Self { stages, read, cuts: Vec::new(), spared_until: None }
+        Self { stages, read, cuts: Vec::new(), spared_until: None, stamped: Vec::new() }
     }
 
     pub fn makes_whole_table(&self) -> bool {

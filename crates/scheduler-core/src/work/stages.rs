@@ -82,7 +82,9 @@ impl Run {
             files.filter(|it| all || it.blocks.overlaps(places)).cloned().collect()
         };
         let partials = staging.stages[stage].inputs.iter().map(files).collect();
-        Some(StageTask { stage, places, partials, wanted: self.wanted_by(staging, stage, places) })
+        let wanted = self.wanted_by(staging, stage, places);
+        let stamp = staging.stamped.iter().find(|it| it.bundles.contains(job));
+        Some(StageTask { stage, places, partials, wanted, now: stamp.map(|it| it.now) })
     }
 
     /// Where the tasks of a whole table's one job end.

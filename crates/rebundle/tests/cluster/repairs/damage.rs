@@ -41,6 +41,26 @@ fn a_spared_bundle_with_a_stamp_is_repaired() {
 }
 
 #[test]
+fn one_repair_gives_each_bundle_of_a_running_balance_its_own_stamp() {
+    let cluster = with_numbers("", 3);
+    let balance = "select block_number, sum(n) over (order by block_number) as n, now() as made";
+    run(&cluster, "first", &format!("{balance} from numbers"), "t");
+    for bundles in [3..5, 5..7] {
+        cluster.import_numbers("numbers", bundles);
+        cluster.ok("refresh t");
+    }
+    let query = |sql: &str| cluster.ok(&format!("query --csv '{sql}'")).stdout;
+    assert_eq!(query("select count(distinct made) as days from t"), "days\n3\n");
+    let before = query("select * from t order by 1");
+    // The second time, the files are a repair's.
+    for _ in 0..2 {
+        [0, 1, 3, 6].into_iter().for_each(|bundle| lose(&cluster, "t", bundle));
+        cluster.ok(&printed(&cluster, "t"));
+        assert_eq!(query("select * from t order by 1"), before);
+    }
+}
+
+#[test]
 fn two_lost_files_of_a_lookup_are_sent_again() {
     let cluster = Cluster::start("");
     cluster.write("monday.csv", "id,name\n1,x\n");
