@@ -24,7 +24,7 @@ use super::demands::tell_scans;
 use super::leaf::{Leaf, Routes};
 use super::needs::Needs;
 use super::operators::Operators;
-use super::order::{Order, in_order_of_input};
+use super::order::{Order, with_one_order};
 use super::pipeline::Pipeline;
 use super::table::SourceTable;
 use super::whole::{Listed, PerBundle, Whole, WholeTable, Witness, settle_shared};
@@ -221,11 +221,9 @@ impl SqlFunction {
             .map_err(problem)?;
         let lock = needs.as_ref().map(|it| (!it.is_empty()).then(|| CHECKS_HASHES.to_owned()));
         let lock = lock.map_err(Problem::clone);
-        let executed = match (function.language, order) {
-            (Language::Python, Order::OfFiles | Order::AskedBelow) => {
-                in_order_of_input(plan.clone()).map_err(problem)?
-            }
-            _ => plan.clone(),
+        let executed = match function.language {
+            Language::Python => with_one_order(plan.clone(), order).map_err(problem)?,
+            Language::Sql => plan.clone(),
         };
         let (executor, routes) = match whole.is_read_by(&plan) {
             true => {

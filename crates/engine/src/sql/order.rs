@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
     ScalarUDFImpl, Signature, Sort, Volatility, ident,
 };
 use itertools::Itertools;
+use rebundle_sql::any_node;
 
 use super::whole::{is_probed, reads_a_bundle, with_inputs};
 
@@ -23,7 +24,7 @@ pub const ROW_PLACE: &str = "\0place";
 pub enum Order {
     /// That of an `ORDER BY`.
     Asked,
-    /// That of an `ORDER BY` beneath a lookup, which only [`in_order_of_input`] keeps.
+    /// That of an `ORDER BY` beneath a lookup, which only [`with_one_order`] keeps.
     AskedBelow,
     /// Each row stems from one row of one source, so it can have that row's place in the files.
     OfFiles,
@@ -61,9 +62,30 @@ fn own_side(node: &LogicalPlan) -> Option<usize> {
     }
 }
 
+/// For a `SOURCE`, whose output has this `order`. Makes that the same in any company.
+pub fn with_one_order(plan: LogicalPlan, order: Order) -> Result<LogicalPlan> {
+    let plan = plan.transform_up(|node| match &node {
+        LogicalPlan::Sort(sort) if !keeps_files_in_ties(sort) => {
+            rebundle_sql::settle(node).map(Transformed::yes)
+        }
+        _ => Ok(Transformed::no(node)),
+    });
+    match order {
+        Order::OfFiles | Order::AskedBelow => in_order_of_input(plan.data()?),
+        Order::Asked | Order::Unknown => plan.data(),
+    }
+}
+
+/// A sort without a limit is stable, and a probe is no longer a join.
+fn keeps_files_in_ties(sort: &Sort) -> bool {
+    sort.fetch.is_none()
+        && Order::of(&sort.input) == Order::OfFiles
+        && !any_node(&sort.input, |it| own_side(it).is_some())
+}
+
 /// Makes each lookup keep the order of the bundle's rows that it is given. A probe keeps it
 /// anyway. Any other join has its rows numbered before it, and sorted after.
-pub fn in_order_of_input(plan: LogicalPlan) -> Result<LogicalPlan> {
+fn in_order_of_input(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_up(|node| {
         let Some(own) = own_side(&node) else { return Ok(Transformed::no(node)) };
         if is_probed(&node)? {

@@ -42,6 +42,19 @@ fn joins_windows_sorts_and_aggregates_across_blocks_spill() {
     }
 }
 
+#[test]
+fn a_sort_that_spills_keeps_the_order_of_ties() {
+    let world = World::new();
+    let (logs, mut slot) = cramped(&world, Shape::default());
+    let run = slot.submit("SELECT block_number, kind, id, data FROM logs ORDER BY kind", &[&logs]);
+    let rows = world.rows(&slot.complete(&run, run.all()).results);
+    assert_eq!(rows.len() as u64, ROWS);
+    assert!(rows.iter().is_sorted_by_key(|row| {
+        let mut values = row.split('|').skip(1);
+        (values.next(), values.next().unwrap().parse::<u64>().unwrap())
+    }));
+}
+
 /// The small side fills its sort's share at about 72,000 rows. Just short of that it has not
 /// spilled, and has no room to spare for its last step.
 #[test]

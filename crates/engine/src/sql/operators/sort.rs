@@ -1,4 +1,5 @@
-//! Sorts eight bytes of key at a time. Input that does not fit is spilled in runs and merged.
+//! Sorts eight bytes of key at a time. Input that does not fit is spilled in runs and merged. Ties keep their
+//! order either way.
 //!
 //! DataFusion sorts each batch by comparing column after column, and then merges the batches.
 //! Here nearly every comparison is of two integers, and rows that are in order cost one pass.
@@ -10,13 +11,14 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, Field, Schema, SchemaBuilder, SchemaRef};
 use arrow::row::{RowConverter, Rows, SortField};
 use datafusion::common::utils::memory::RecordBatchMemoryCounter;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::physical_expr::LexOrdering;
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSet};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::sorts::streaming_merge::{SortedSpillFile, StreamingMergeBuilder};
@@ -34,6 +36,7 @@ const MIN_RUN_BYTES: usize = 1 << 20;
 const MAX_RUN_ROWS: usize = 1 << 30;
 /// A merge holds a few batches of each run, so the more there are, the more runs it takes at once.
 const BATCHES_IN_RUN: usize = 64;
+const RUN_NUMBER: &str = "\0run";
 
 /// Eight bytes of a row's key, and the row's place in the input.
 type Entry = (u64, u32);
@@ -62,7 +65,7 @@ impl Sort {
         context: Arc<TaskContext>,
     ) -> Result<BoxStream<'static, Result<RecordBatch>>> {
         let (schema, most) = (input.schema(), context.session_config().batch_size());
-        let scratch = scratch(&context, Arc::clone(&schema));
+        let scratch = scratch(&context, with_run_number(&schema));
         let (mut run, mut files, mut sizes) = (self.empty_run(), Vec::new(), Vec::new());
         let mut input = in_small_batches(input, most);
         while let Some(batch) = input.try_next().await? {
@@ -70,7 +73,7 @@ impl Sort {
             let fits = run.keys.num_rows() < MAX_RUN_ROWS && memory.try_resize(run.needs()).is_ok();
             if !fits && run.bytes >= MIN_RUN_BYTES {
                 let full = std::mem::replace(&mut run, self.empty_run());
-                files.push(full.spill(&scratch, most, &mut sizes)?);
+                files.push(full.spill(files.len(), &schema, &scratch, most, &mut sizes)?);
                 memory.free();
             }
         }
@@ -83,19 +86,21 @@ impl Sort {
             return Ok(stream::iter(counted).boxed());
         }
         if run.keys.num_rows() > 0 {
-            files.push(run.spill(&scratch, most, &mut sizes)?);
+            files.push(run.spill(files.len(), &schema, &scratch, most, &mut sizes)?);
         }
         memory.free();
+        let (own, mut order) = (Vec::from_iter(0..schema.fields().len()), self.order.clone());
+        order.push(PhysicalSortExpr::new_default(Arc::new(Column::new(RUN_NUMBER, own.len()))));
         let merged = StreamingMergeBuilder::new()
+            .with_schema(Arc::clone(scratch.schema()))
             .with_sorted_spill_files(files)
             .with_spill_manager(scratch)
-            .with_schema(schema)
-            .with_expressions(&self.order)
+            .with_expressions(&order)
             .with_metrics(BaselineMetrics::new(&ExecutionPlanMetricsSet::new(), 0))
             .with_batch_size(merged_rows(sizes).min(most))
             .with_reservation(memory)
             .build()?;
-        Ok(merged.map(|batch| Ok(unpin(batch?)?)).boxed())
+        Ok(merged.map(move |batch| Ok(unpin(batch?.project(&own)?)?)).boxed())
     }
 
     fn empty_run(&self) -> Run {
@@ -112,6 +117,13 @@ impl Sort {
         run.batches.push(batch);
         Ok(())
     }
+}
+
+/// A merge takes ties from its runs in any order, so a spilled row has its run's number as a last key.
+fn with_run_number(schema: &Schema) -> SchemaRef {
+    let mut spilled = SchemaBuilder::from(schema);
+    spilled.push(Field::new(RUN_NUMBER, DataType::UInt32, false));
+    Arc::new(spilled.finish())
 }
 
 /// As many rows as are sorted at once.
@@ -150,6 +162,8 @@ impl Run {
 
     fn spill(
         self,
+        number: usize,
+        schema: &SchemaRef,
         scratch: &SpillManager,
         most: usize,
         sizes: &mut Vec<Size>,
@@ -157,8 +171,10 @@ impl Run {
         let most = (self.keys.num_rows() / BATCHES_IN_RUN).clamp(1, most);
         let most_bytes = (2 * self.bytes / BATCHES_IN_RUN).min(BATCH_BYTES);
         let (mut file, mut largest) = (scratch.create_in_progress_file("a sort")?, 0);
-        for batch in self.sorted(scratch.schema(), most, most_bytes)? {
-            let batch = batch?;
+        for batch in self.sorted(schema, most, most_bytes)? {
+            let (_, mut columns, rows) = batch?.into_parts();
+            columns.push(Arc::new(UInt32Array::from_value(number as u32, rows)));
+            let batch = RecordBatch::try_new(Arc::clone(scratch.schema()), columns)?;
             sizes.push(Size { rows: batch.num_rows(), bytes: visible_bytes(&batch) });
             largest = file.append_batch(&batch)?.max(largest);
         }

@@ -1,8 +1,9 @@
-//! Rows of a side in memory: a hash table of their keys, and dense columns in the order of key and time.
+//! Rows of a side in memory: a hash table of their keys, and dense columns in the order of key, time and values.
 
 mod arrays;
 
 use std::cell::LazyCell;
+use std::cmp::Ordering;
 use std::iter::{repeat_n, zip};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -189,7 +190,8 @@ impl Builder {
                 false if layout.is_distinct => {
                     Order::of(&numbers, &times, keys.len()).distinct(wins)
                 }
-                false => Order::of(&numbers, &times, keys.len()),
+                false => Order::of(&numbers, &times, keys.len())
+                    .with_ties_by(|a, b| ties.compare(a as usize, b as usize)),
             };
             drop(ties);
             (values, times, starts) =
@@ -235,6 +237,21 @@ impl Order {
             }
         }
         Self { starts, rows, times: sorted }
+    }
+
+    /// So that a probe's matches have one order, however the side was read and wherever it is held.
+    fn with_ties_by(mut self, compare: impl Fn(u32, u32) -> Ordering) -> Self {
+        for own in self.starts.windows(2).map(|it| it[0] as usize..it[1] as usize) {
+            let mut at = own.start;
+            while at < own.end {
+                let later = self.times.get(at..own.end);
+                let equal = later.map(|all| all.iter().take_while(|it| **it == all[0]).count());
+                let end = equal.map_or(own.end, |rows| at + rows);
+                self.rows[at..end].sort_unstable_by(|a, b| compare(*a, *b));
+                at = end;
+            }
+        }
+        self
     }
 
     /// With the one row of each key and time that `wins` over the others.

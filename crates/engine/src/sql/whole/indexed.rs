@@ -80,8 +80,8 @@ impl Indexed {
     pub async fn build(shape: &Shape, sides: &Sides) -> Result<Result<Self, String>, Fault> {
         let (op, is_distinct) = (shape.as_of.as_ref().map(|it| it.0), shape.is_distinct);
         let (equal, sorted, descending) = (shape.keys.len(), shape.probed(), shape.looks_ahead());
-        // Of several rows with one time, every slot must keep the same.
-        let ordered = sorted + if op.is_some() { shape.values.len() } else { 0 };
+        // Of several rows with one time, every slot must keep the same. A probe's matches come by their values.
+        let ordered = sorted + if op.is_some() || !is_distinct { shape.values.len() } else { 0 };
         let order = (0..ordered).map(|at| name(at).sort(at != equal || !descending, at < sorted));
         let plan = LogicalPlanBuilder::from(shape.rows()?).sort(order)?.build()?;
 

@@ -149,6 +149,34 @@ fn python_gets_rows_in_the_order_of_the_files_after_any_lookup() {
 }
 
 #[test]
+fn python_gets_a_rows_matches_in_the_order_of_their_values() {
+    let models = Models::new();
+    let tags = "select i % 5 as token, i * 7 % 20 as tag, [i * 7 % 20] as tags from range(20) t(i)";
+    models.add("tags", tags, "--lookup");
+    for rest in [
+        "tag from swaps join tags using (token)",
+        // A side with lists is indexed on disk.
+        "tags from swaps join tags using (token)",
+        "tag from swaps join (values (1, 7), (1, 3), (1, 5)) t(token, tag) using (token)",
+    ] {
+        let order = format!("log_index, {}", rest.split(' ').next().unwrap());
+        models.feed_python(&format!("select block_number, sender, log_index, {rest}"), &order);
+    }
+}
+
+#[test]
+fn ties_of_a_sources_order_follow_its_files_or_else_its_columns() {
+    let models = Models::new();
+    let union =
+        "(select * from swaps where sender > 3 union all select * from swaps where sender <= 3)";
+    for (from, ties) in [("swaps", "log_index"), (union, "usd")] {
+        let source =
+            format!("select block_number, usd, log_index from {from} order by block_number");
+        models.feed_python(&source, ties);
+    }
+}
+
+#[test]
 fn a_subquerys_order_is_not_that_of_a_source() {
     let source = "select block_number, usd from (select * from swaps where sender > 3 union all \
         select * from swaps where sender <= 3) \
