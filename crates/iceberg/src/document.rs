@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use iceberg::spec::{PartitionSpec, Schema, SnapshotReference, SnapshotRetention, SortOrder};
-use rebundle_catalog_core::records::Table;
+use rebundle_catalog_core::records::{Table, TableEras};
 use rebundle_model::TableId;
 use rebundle_model::table::TableVersion;
 use rebundle_node::{Ended, State};
@@ -70,10 +70,20 @@ struct LogEntry {
     timestamp_ms: u64,
 }
 
-/// The same in every process, unlike any other table's, and exact in a JSON reader's doubles.
-pub fn snapshot_id(table: TableId, version: TableVersion) -> i64 {
-    let (_, random) = table.0.as_u64_pair();
-    (random % (1 << 52) + version.0).cast_signed()
+/// Names a table's snapshots.
+#[derive(Clone)]
+pub struct SnapshotIds {
+    pub table: TableId,
+    pub eras: TableEras,
+}
+
+impl SnapshotIds {
+    /// The same in every process, unlike any other table's or any that a restore of the state has
+    /// forgotten, and exact in a JSON reader's doubles.
+    pub fn of(&self, version: TableVersion) -> i64 {
+        let ((_, random), era) = (self.table.0.as_u64_pair(), u64::from(self.eras.of(version)));
+        (random % (1 << 52) + (era << 36) + version.0).cast_signed()
+    }
 }
 
 pub fn checksum(bytes: &[u8]) -> String {
@@ -91,12 +101,11 @@ impl Document {
         shape: &Shape,
         location: String,
         snapshots: Vec<Snapshot>,
-        tags: impl Iterator<Item = (&'a str, TableVersion)>,
+        tags: impl Iterator<Item = (&'a str, i64)>,
     ) -> Self {
         let tag = SnapshotRetention::Tag { max_ref_age_ms: None };
-        let tags = tags.map(|(name, version)| {
-            (name.to_owned(), SnapshotReference::new(snapshot_id(table.id, version), tag.clone()))
-        });
+        let tags =
+            tags.map(|(name, id)| (name.to_owned(), SnapshotReference::new(id, tag.clone())));
         let current = snapshots.last();
         let branch = SnapshotRetention::branch(None, None, None);
         // It comes last, so that it wins over a run named `main`.

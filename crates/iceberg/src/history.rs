@@ -10,11 +10,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::ManifestFile;
 use itertools::Itertools;
 use rebundle_catalog_core::records::{FinishedRun, Held, Table, TableKind};
-use rebundle_catalog_core::{Records, Result, read};
+use rebundle_catalog_core::{Records, Result, backup_eras, read};
 use rebundle_model::UnixMillis;
 use rebundle_model::table::TableVersion;
 
-use crate::document::{Document, RUN, Snapshot, snapshot_id};
+use crate::document::{Document, RUN, Snapshot, SnapshotIds};
 use crate::folder::{Folder, Generation};
 use crate::manifests::{Encoder, Group};
 use crate::schema::Shape;
@@ -30,6 +30,7 @@ const MADE_BY: &str = "rebundle.made-by";
 /// A table as the catalog's state has it.
 pub struct History {
     pub table: Table,
+    ids: SnapshotIds,
     /// Oldest first.
     finished: Vec<FinishedRun>,
 }
@@ -46,7 +47,8 @@ impl History {
     pub fn read(records: &dyn Records, table: Table) -> Result<Self> {
         let mut finished = read::finished_runs(records, &table)?;
         finished.sort_by_key(|run| (run.version, run.at));
-        Ok(Self { table, finished })
+        let ids = SnapshotIds { table: table.id, eras: backup_eras::of_table(records, table.id)? };
+        Ok(Self { table, ids, finished })
     }
 
     /// The name of the stage that published it, and its version then, while that is retained.
@@ -90,8 +92,7 @@ impl History {
             && snapshots.iter().all(|snapshot| snapshot.sequence_number >= self.table.oldest)
             && self.finished.iter().all(is_listed)
             && self.stage_tag().filter(|it| it.0 != "main").is_none_or(|(name, version)| {
-                refs.get(name)
-                    .is_some_and(|it| it.snapshot_id == snapshot_id(self.table.id, version))
+                refs.get(name).is_some_and(|it| it.snapshot_id == self.ids.of(version))
             })
     }
 
@@ -106,7 +107,8 @@ impl History {
         let table = &self.table;
         let TableKind::Target(target) = &table.kind else { panic!("only targets have metadata") };
         let shape = Shape::of(table, target).map_err(failed)?;
-        let encoder = Encoder { table: table.id, shape, bucket_url: folder.bucket_url.clone() };
+        let encoder =
+            Encoder { ids: self.ids.clone(), shape, bucket_url: folder.bucket_url.clone() };
         let writer = Writer { table, moment, folder, generation, encoder: Arc::new(encoder) };
 
         let mut snapshots: BTreeMap<_, _> = (previous.into_iter().flat_map(|it| it.snapshots))
@@ -154,6 +156,7 @@ impl History {
         let shape = &writer.encoder.shape;
         let tags =
             self.finished.iter().map(|it| (it.run.as_str(), it.version)).chain(self.stage_tag());
+        let tags = tags.map(|(name, version)| (name, self.ids.of(version)));
         Ok(Document::new(table, shape, folder.table_location(), listed, tags))
     }
 }
@@ -202,7 +205,7 @@ impl Writer<'_> {
         let list = self.encoder.list(version, manifests.into_iter()).await.map_err(failed)?;
         let manifest_list = self.folder.put_avro(self.generation, "list", list).await?;
         Ok(Snapshot {
-            snapshot_id: snapshot_id(self.table.id, version),
+            snapshot_id: self.encoder.ids.of(version),
             sequence_number: version,
             // Readers refuse a log that goes back in time, and a successor's clock may be behind.
             timestamp_ms: at.0.max(base.map_or(0, |base| base.timestamp_ms + 1)),

@@ -10,11 +10,11 @@ use iceberg::spec::{
     ManifestWriterBuilder,
 };
 use rebundle_catalog_core::records::Held;
+use rebundle_model::BundleId;
 use rebundle_model::stages::WHOLE_TABLE;
 use rebundle_model::table::TableVersion;
-use rebundle_model::{BundleId, TableId};
 
-use crate::document::snapshot_id;
+use crate::document::SnapshotIds;
 use crate::entry::Entry;
 use crate::schema::Shape;
 
@@ -45,7 +45,7 @@ impl Group {
 }
 
 pub struct Encoder {
-    pub table: TableId,
+    pub ids: SnapshotIds,
     pub shape: Shape,
     /// `s3://<bucket>/`
     pub bucket_url: String,
@@ -61,7 +61,7 @@ impl Encoder {
         let memory = FileIO::new_with_memory();
         let writer = ManifestWriterBuilder::new(
             memory.new_output("manifest")?,
-            Some(snapshot_id(self.table, version)),
+            Some(self.ids.of(version)),
             self.shape.schema_at(version).clone(),
             self.shape.spec.clone(),
         )
@@ -77,8 +77,7 @@ impl Encoder {
         let block = self.shape.block_column;
         let (mut files, mut records) = (0, 0);
         for held in bundles {
-            let (added_by, sequence) =
-                (snapshot_id(self.table, held.version), held.version.0.cast_signed());
+            let (added_by, sequence) = (self.ids.of(held.version), held.version.0.cast_signed());
             for file in held.content.iter().flat_map(|content| &content.files) {
                 let url = format!("{}{}", self.bucket_url, file.key);
                 rows.append_ser(Entry::new(
@@ -121,7 +120,7 @@ impl Encoder {
         manifests: impl Iterator<Item = ManifestFile>,
     ) -> iceberg::Result<Bytes> {
         let file = FileIO::new_with_memory().new_output("list")?;
-        let (id, sequence) = (snapshot_id(self.table, version), version.0.cast_signed());
+        let (id, sequence) = (self.ids.of(version), version.0.cast_signed());
         let mut writer = ManifestListWriter::v2(file.writer().await?, id, None, sequence);
         writer.add_manifests(manifests)?;
         writer.close().await?;
@@ -181,7 +180,8 @@ mod tests {
             serde_json::from_slice::<TableMetadata>(&serde_json::to_vec(&document).unwrap())
                 .unwrap();
 
-            let encoder = Encoder { table: table.id, shape, bucket_url: "s3://b/".into() };
+            let ids = SnapshotIds { table: table.id, eras: Default::default() };
+            let encoder = Encoder { ids, shape, bucket_url: "s3://b/".into() };
             let bundles = [held(17_000_000, 8), held(17_499_000, 4)];
             let (listed, bytes) = encoder.manifest(table.version, &bundles).await.unwrap();
             let manifest = Manifest::parse_avro(&bytes).unwrap();

@@ -4,30 +4,52 @@
 //! ones. So a request from before it is refused, and no key or number is given out twice. The files
 //! of forgotten work are kept for the retention time, in case the newer state turns up, and then
 //! collected.
+//!
+//! A table's versions do go back, so each target notes where the era began.
 
 use std::collections::BTreeSet;
 
 use rebundle_model::api::revisions::ERA;
 use rebundle_model::layout::Place;
 use rebundle_model::state::Change;
-use rebundle_model::{RunSeq, UnixMillis, layout};
+use rebundle_model::{RunSeq, TableId, UnixMillis, layout};
 
+use crate::state::records::{TableEra, TableEras};
 use crate::state::store::Typed;
 use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// What to write before serving a state that has been restored this many times.
 pub fn begin_era(records: &dyn Records, restores: u16, now: UnixMillis) -> Result<Vec<Change>> {
-    let first = u64::from(restores) * ERA;
-    if load::revision(records)? >= first {
+    let (first, mut changes) = (u64::from(restores) * ERA, mark_tables(records, restores)?);
+    if load::revision(records)? < first {
+        let numbers = [keys::last_revision(), keys::last_upload()];
+        changes.extend(numbers.map(|key| Change::put(key.into(), &first)));
+        changes.extend([Change::put(keys::last_seq().into(), &RunSeq(first)), note(Some(now))]);
+    }
+    Ok(changes)
+}
+
+/// At any start, since an earlier release may have begun the era. No version that exists changes its era.
+fn mark_tables(records: &dyn Records, restores: u16) -> Result<Vec<Change>> {
+    if restores == 0 {
         return Ok(Vec::new());
     }
-    let numbers = [keys::last_revision(), keys::last_upload()];
-    Ok(numbers
-        .map(|key| Change::put(key.into(), &first))
-        .into_iter()
-        .chain([Change::put(keys::last_seq().into(), &RunSeq(first)), note(Some(now))])
-        .collect())
+    let mut targets = load::every_table(records)?;
+    targets.retain(|table| !table.is_import());
+    let known = records.find_many(targets.iter().map(|table| keys::table_eras(table.id)))?;
+    let marks = targets.iter().zip(known).filter_map(|(table, eras)| {
+        let mut eras = eras.unwrap_or_default();
+        eras.0.last().is_none_or(|it| it.restores < restores).then(|| {
+            eras.0.push(TableEra { after: table.version, restores });
+            Change::put(keys::table_eras(table.id).into(), &eras)
+        })
+    });
+    Ok(marks.collect())
+}
+
+pub fn of_table(records: &dyn Records, table: TableId) -> Result<TableEras> {
+    Ok(records.find(&keys::table_eras(table))?.unwrap_or_default())
 }
 
 /// When the state was restored, if the files that it forgot have yet to be collected.

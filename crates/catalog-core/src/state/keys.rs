@@ -31,7 +31,7 @@ use crate::state::provenance::{Holes, Provenance};
 use crate::state::pruned::Pruned;
 use crate::state::records::{
     Area, Decision, FaultsRecord, FinishedRun, Held, Inherited, Jobs, LoggedEdit, Offer, Progress,
-    Refusal, Reservation, Reserved, Run, Step, Sweep, Table, UnorderedRun, Upload, Use,
+    Refusal, Reservation, Reserved, Run, Step, Sweep, Table, TableEras, UnorderedRun, Upload, Use,
 };
 use crate::state::remakes::{LastRemakes, Remake};
 use crate::state::retractions::Retractions;
@@ -226,6 +226,10 @@ pub fn partition(table: TableId, bundle: BundleId) -> Slot<Held> {
 
 pub fn partitions(table: TableId, bundles: Range<BundleId>) -> Slots<Held> {
     Slots { owner: table, places: bundles.start.0..bundles.end.0 }
+}
+
+pub fn table_eras(table: TableId) -> Key<TableEras> {
+    key(format!("in/{table}/eras"))
 }
 
 /// Every bundle that a repair has been opened on.

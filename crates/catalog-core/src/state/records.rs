@@ -45,7 +45,9 @@ pub(crate) use jobs::Standing;
 pub use jobs::{Job, Jobs, Replacement};
 pub use reservations::{Reservation, Reserved, UnorderedRun};
 pub use runs::{Decision, Diffing, FinishedRun, Guard, Progress, Refusal, Run, Use};
-pub use tables::{InheritedChecks, Retired, Schema, Table, TableKind, Target, Totals};
+pub use tables::{
+    InheritedChecks, Retired, Schema, Table, TableEra, TableEras, TableKind, Target, Totals,
+};
 
 stored_records![
     Application,
@@ -99,6 +101,7 @@ stored_records![
     Successor,
     Sweep,
     Table,
+    TableEras,
     TableId,
     Uncounted,
     UnixMillis,

@@ -1,6 +1,7 @@
 //! The REST catalog's answers, and the life of a table's metadata files.
 
 mod external;
+mod restores;
 
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::tables::TableDetail;

@@ -88,6 +88,25 @@ pub struct Retired {
     pub successor: Option<RunId>,
 }
 
+/// The restores of the state that a target has been through, oldest first. Each makes its later versions anew.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TableEras(pub Vec<TableEra>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TableEra {
+    /// The table's version when the era began.
+    pub after: TableVersion,
+    /// How often the state had been restored.
+    pub restores: u16,
+}
+
+impl TableEras {
+    /// A number that no forgotten version of the same number had.
+    pub fn of(&self, version: TableVersion) -> u16 {
+        self.0.iter().rfind(|it| it.after < version).map_or(0, |it| it.restores)
+    }
+}
+
 impl Table {
     pub fn pin(&self) -> TablePin {
         let columns = match &self.kind {
