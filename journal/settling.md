@@ -43,7 +43,7 @@ the scheduler has the verdicts of its next three requests renewed by a lookup, w
 | Read only once a job's turn is near | Reads of large files take longer than three requests, so the line would need a second kind of turn, with its own fairness |
 
 What is left: damage in the last 2 s, and in a moving backlog damage of the store's own disk, with the same ETag, in the last 15 s. A worker's lookup of a new file is not renewed, since that would double
-the main job's lookups. It had no bound, and now counts for 25 s.
+the main job's lookups. It had no bound, and then counted for 25 s. Both gaps were [narrowed later](looking-late.md).
 
 **Why a mark may go early.** A mark of a write that a successor lacks would halt that successor. So it goes beside the look only for 1.5 s after a renewal of the lease was *sent*, when no
 standby can have claimed it. The answer waits for both, as ever. With a clock that runs wrong, *and* a store that lets a write past a fence, the successor halts, and nothing is lost.

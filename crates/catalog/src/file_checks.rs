@@ -1,19 +1,17 @@
 //! Looks files up in the data bucket, and has workers read those whose size and ETag are no proof.
 //!
-//! A look outlasts the request that began it, and what it finds is kept until its job can be
-//! decided. So however slow the store is, each try of a commit gets further than the last.
-//!
-//! What is found ahead of a commit counts only for a moment, since the file may be lost meanwhile. The
-//! scheduler has it renewed just before the commit leaves. A commit that is held up looks for itself.
+//! A look outlasts the request that began it, so however slow the store is, each try of a commit gets
+//! further than the last. But once all of a job's looks have ended they count only for a moment, since a
+//! file may be lost meanwhile. A commit that comes later looks again.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, OptionFuture, Shared, join_all, lazy, ready};
+use futures::future::{BoxFuture, OptionFuture, Shared, join_all, lazy};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, Stream, StreamExt};
-use itertools::{Itertools, izip};
+use itertools::Itertools;
 use moka::future::Cache;
 use object_store::{GetOptions, ObjectStore};
 
@@ -38,10 +36,10 @@ const ROUND: Duration = Duration::from_secs(5);
 const LULL: Duration = Duration::from_millis(500);
 /// A result that nobody has asked for in this long is dropped.
 const KEPT_FOR: Duration = Duration::from_hours(1);
-/// What was found ahead of a commit counts this long. That is less than a [`ROUND`].
+/// How long a job's looks count, from the end of the last.
 const FRESH_FOR: Duration = Duration::from_secs(2);
-/// For this long after a file was read, which a full backlog needs, its size and ETag renew that.
-const RENEWABLE_FOR: Duration = Duration::from_secs(15);
+/// For this long after a file was read, its size and ETag renew that ahead of its commit.
+const RENEWABLE_FOR: Duration = Duration::from_secs(5);
 
 pub type Look = Shared<BoxFuture<'static, Sighting>>;
 
@@ -51,16 +49,24 @@ pub struct FileChecks {
     inspector: Inspector,
     comparer: Comparer,
     /// By job and key. Each job has its files looked at anew.
-    begun: Cache<(JobId, String), Look>,
-    /// The looks that have ended ahead of their commits.
-    early: Cache<(JobId, String), Early>,
+    begun: Cache<(JobId, String), Begun>,
 }
 
 #[derive(Clone)]
-struct Early {
-    sighting: Sighting,
-    read: Instant,
-    seen: Instant,
+struct Begun {
+    look: Look,
+    began: Instant,
+    ended: Arc<OnceLock<Instant>>,
+    counts_for: Duration,
+    /// When the file was read, if this look only renews that.
+    read: Option<Instant>,
+}
+
+/// Why files are looked at.
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion {
+    Commit,
+    Ahead,
 }
 
 impl FileChecks {
@@ -71,22 +77,14 @@ impl FileChecks {
             comparer: Comparer::new(inspector.clone()),
             inspector,
             begun: Cache::builder().time_to_idle(KEPT_FOR).build(),
-            early: Cache::builder().time_to_live(RENEWABLE_FOR).build(),
         }
     }
 
     /// One sighting for each file, in order.
     pub async fn for_commits(self: Arc<Self>, lookups: Vec<Lookup>) -> Vec<Sighting> {
         let deadline = Instant::now() + ROUND;
-        for subject in lookups.iter().filter(|it| it.sides.is_none()).map(subject) {
-            if let Some(early) = self.early.remove(&subject).await
-                && early.seen.elapsed() < FRESH_FOR
-            {
-                let look = ready(early.sighting).boxed().shared();
-                drop(self.begun.get_with(subject, ready(look)).await);
-            }
-        }
-        let found = until_lull(&lookups, self.looks(&lookups).await, deadline).await;
+        let looks = self.looks(&lookups, Occasion::Commit).await;
+        let found = until_lull(&lookups, looks, deadline).await;
         self.forget_used(&lookups, &found).await;
         let otherwise =
             if Instant::now() < deadline { Sighting::Pending } else { Sighting::StoreError };
@@ -98,23 +96,13 @@ impl FileChecks {
         self: &'a Arc<Self>,
         lookups: &'a [Lookup],
     ) -> impl Stream<Item = JobId> + 'a {
-        let mut reads = Vec::new();
-        for lookup in lookups {
-            reads.push(self.renew(lookup).await);
-        }
-        let looks = izip!(lookups, self.looks(lookups).await, reads);
-        let by_job = looks.into_group_map_by(|it| &it.0.job);
+        let looks = lookups.iter().zip(self.looks(lookups, Occasion::Ahead).await);
+        let by_job = looks.into_group_map_by(|(lookup, _)| &lookup.job);
         FuturesUnordered::from_iter(by_job.into_iter().map(async |(job, looks)| {
-            let found = join_all(looks.iter().map(|it| it.1.clone())).await;
-            for ((lookup, _, read), sighting) in looks.into_iter().zip(found) {
+            let found = join_all(looks.iter().map(|(_, look)| look.clone())).await;
+            for ((lookup, _), sighting) in looks.into_iter().zip(found) {
                 // Its commit is to meet the store's trouble for itself, if that lasts.
                 if !is_final(&sighting) {
-                    self.early.invalidate(&subject(lookup)).await;
-                    self.forget(lookup).await;
-                } else if lookup.sides.is_none() {
-                    let seen = Instant::now();
-                    let early = Early { sighting, read: read.unwrap_or(seen), seen };
-                    self.early.insert(subject(lookup), early).await;
                     self.forget(lookup).await;
                 }
             }
@@ -122,42 +110,75 @@ impl FileChecks {
         }))
     }
 
-    /// Begins a lookup in place of a read, if the file was lately read and sound. Gives the time of that.
-    async fn renew(self: &Arc<Self>, lookup: &Lookup) -> Option<Instant> {
-        let Early { sighting, read, .. } = self.early.get(&subject(lookup)).await?;
-        let is_sound = lookup.sides.is_none() && sighting == sound(&lookup.file);
-        if !is_sound || read.elapsed() >= RENEWABLE_FOR {
-            return None;
+    async fn looks(self: &Arc<Self>, lookups: &[Lookup], occasion: Occasion) -> Vec<Look> {
+        let repeated = self.end_old_looks(lookups, occasion).await;
+        let mut compared = self.comparer.looks(lookups).await.into_iter();
+        let (mut looks, mut readings) = (Vec::new(), self.readings(lookups));
+        for lookup in lookups {
+            if lookup.sides.is_some() {
+                looks.push(compared.next().expect("each comparison has a look"));
+                continue;
+            }
+            let (this, owned) = (self.clone(), lookup.clone());
+            let reading = readings.remove(&subject(lookup));
+            let look = async move { this.examine(&owned, reading).await };
+            let counts_for = repeated.get(&lookup.job).copied().unwrap_or(FRESH_FOR);
+            looks.push(self.begin(lookup, look, counts_for, None).await);
         }
+        looks
+    }
+
+    /// Forgets or renews the looks that no longer count. Gives how long their jobs' next ones will.
+    async fn end_old_looks<'a>(
+        self: &Arc<Self>,
+        lookups: &'a [Lookup],
+        occasion: Occasion,
+    ) -> HashMap<&'a JobId, Duration> {
+        let mut known = Vec::new();
+        for lookup in lookups.iter().filter(|it| it.sides.is_none()) {
+            known.extend(self.begun.get(&subject(lookup)).await.map(|begun| (lookup, begun)));
+        }
+        let mut repeated = HashMap::new();
+        for (job, looks) in known.into_iter().into_group_map_by(|(lookup, _)| &lookup.job) {
+            let ends = looks.iter().map(|(_, begun)| begun.ended.get().copied());
+            let Some(last) = ends.collect::<Option<Vec<_>>>().into_iter().flatten().max() else {
+                continue;
+            };
+            if occasion == Occasion::Commit {
+                let Begun { began, counts_for, .. } = looks[0].1;
+                if last.elapsed() < counts_for {
+                    continue;
+                }
+                // Looks that outlast each request would otherwise never count, if the tries are far apart.
+                repeated.insert(job, counts_for * if last - began < LULL { 1 } else { 2 });
+            }
+            for (lookup, begun) in looks {
+                self.forget(lookup).await;
+                let read = begun.read.unwrap_or(last);
+                if occasion == Occasion::Ahead
+                    && read.elapsed() < RENEWABLE_FOR
+                    && begun.look.await == sound(&lookup.file)
+                {
+                    self.renew(lookup, read).await;
+                }
+            }
+        }
+        repeated
+    }
+
+    /// Begins a lookup that stands for a sound `read`, unless the file has changed.
+    async fn renew(self: &Arc<Self>, lookup: &Lookup, read: Instant) {
         let (this, owned) = (self.clone(), lookup.clone());
         let look = async move {
             let Lookup { job, file, .. } = &owned;
             match this.sight(&file.key, Sighting::StoreError).await {
                 Sighting::Found { bytes, etag } if bytes == file.bytes && has_etag(file, &etag) => {
-                    sighting
+                    sound(file)
                 }
                 _ => this.examine(&owned, Some(this.reading(&job.run, vec![file.clone()]))).await,
             }
         };
-        drop(self.begin(lookup, look).await);
-        Some(read)
-    }
-
-    async fn looks(self: &Arc<Self>, lookups: &[Lookup]) -> Vec<Look> {
-        let mut compared = self.comparer.looks(lookups).await.into_iter();
-        let (mut looks, mut readings) = (Vec::new(), self.readings(lookups));
-        for lookup in lookups {
-            looks.push(match lookup.sides {
-                Some(_) => compared.next().expect("each comparison has a look"),
-                None => self.look(lookup, readings.remove(&subject(lookup))).await,
-            });
-        }
-        looks
-    }
-
-    async fn look(self: &Arc<Self>, lookup: &Lookup, reading: Option<Reading<Condition>>) -> Look {
-        let (this, owned) = (self.clone(), lookup.clone());
-        self.begin(lookup, async move { this.examine(&owned, reading).await }).await
+        drop(self.begin(lookup, look, FRESH_FOR, Some(read)).await);
     }
 
     /// Unless the file has a look already.
@@ -165,11 +186,17 @@ impl FileChecks {
         &self,
         lookup: &Lookup,
         look: impl Future<Output = Sighting> + Send + 'static,
+        counts_for: Duration,
+        read: Option<Instant>,
     ) -> Look {
         let begin = lazy(|_| {
-            tokio::spawn(look).map(|it| it.unwrap_or(Sighting::StoreError)).boxed().shared()
+            let ended = Arc::new(OnceLock::new());
+            let end = Arc::clone(&ended);
+            let look = tokio::spawn(look.inspect(move |_| _ = end.set(Instant::now())));
+            let look = look.map(|it| it.unwrap_or(Sighting::StoreError)).boxed().shared();
+            Begun { look, began: Instant::now(), ended, counts_for, read }
         });
-        self.begun.get_with(subject(lookup), begin).await
+        self.begun.get_with(subject(lookup), begin).await.look
     }
 
     /// And what has failed, so that it is tried anew.
@@ -316,110 +343,4 @@ pub fn has_etag(file: &DataFile, etag: &str) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
-    use object_store::ObjectStoreExt;
-    use object_store::limit::LimitStore;
-    use object_store::memory::InMemory;
-    use object_store::throttle::{ThrottleConfig, ThrottledStore};
-
-    use super::*;
-
-    /// One job's files, in a store that takes this long over each lookup, one at a time.
-    async fn staged(files: usize, seconds: u64) -> (Arc<FileChecks>, Vec<Lookup>) {
-        let wait_get_per_call = Duration::from_secs(seconds);
-        let slow = ThrottleConfig { wait_get_per_call, ..ThrottleConfig::default() };
-        let store = LimitStore::new(ThrottledStore::new(InMemory::new(), slow), 1);
-        let (job, mut lookups) = ("r.0.0".parse::<JobId>().unwrap(), Vec::new());
-        for key in (0..files).map(|n| n.to_string()) {
-            let etag = store.put(&key.as_str().into(), "a".into()).await.unwrap().e_tag.unwrap();
-            let (checksum, blocks) = (String::new(), job.bundle.blocks());
-            let file = DataFile {
-                key,
-                bytes: 1,
-                rows: 1,
-                checksum,
-                etag,
-                footer_crc: None,
-                times: Vec::new(),
-                blocks,
-            };
-            lookups.push(Lookup { file, job: job.clone(), is_read: false, sides: None });
-        }
-        (Arc::new(FileChecks::new(Arc::new(store), Inspector::default())), lookups)
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_slow_file_holds_up_only_its_own_job() {
-        let (checks, mut lookups) = staged(3, 0).await;
-        lookups[2].job = "slow.0.0".parse().unwrap();
-        let (release, slow) = tokio::sync::oneshot::channel();
-        checks.begun.insert(subject(&lookups[2]), slow.map(Result::unwrap).boxed().shared()).await;
-        let began = Instant::now();
-        let found = checks.clone().for_commits(lookups.clone()).await;
-        assert!(matches!(
-            found[..],
-            [Sighting::Found { .. }, Sighting::Found { .. }, Sighting::Pending]
-        ));
-        assert_eq!(began.elapsed(), LULL);
-        release.send(found[0].clone()).unwrap();
-        assert_eq!(checks.for_commits(lookups.split_off(2)).await, found[..1]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_commit_does_not_wait_for_what_was_found_ahead_but_looks_again_for_what_was_not() {
-        let (checks, mut lookups) = staged(2, 1).await;
-        (lookups[1].job, lookups[1].file.key) = ("r.1000.0".parse().unwrap(), "late".into());
-        assert_eq!(checks.ahead(&lookups).await.count().await, 2);
-        checks.store.put(&"late".into(), "a".into()).await.unwrap();
-        let began = Instant::now();
-        let found = checks.clone().for_commits(lookups[..1].to_vec()).await;
-        assert!(matches!(found[..], [Sighting::Found { .. }]) && began.elapsed().is_zero());
-        assert_ne!(checks.for_commits(lookups.split_off(1)).await, [Sighting::NotFound]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_commit_that_is_held_up_does_not_rely_on_what_was_found_ahead() {
-        let (checks, lookups) = staged(1, 1).await;
-        assert_eq!(checks.ahead(&lookups).await.count().await, 1);
-        checks.store.delete(&"0".into()).await.unwrap();
-        tokio::time::sleep(Duration::from_secs(2)).await;
-        assert!(!matches!(checks.for_commits(lookups).await[..], [Sighting::Found { .. }]));
-    }
-
-    /// No worker is there to read, so only a lookup can find a file sound.
-    #[tokio::test(start_paused = true)]
-    async fn a_lookup_renews_a_recent_read_of_a_file_that_has_not_changed() {
-        for (seconds, is_written_over, is_renewed) in
-            [(10, false, true), (10, true, false), (15, false, false)]
-        {
-            let (checks, mut lookups) = staged(1, 1).await;
-            assert_eq!(checks.ahead(&lookups).await.count().await, 1);
-            lookups[0].is_read = true;
-            tokio::time::sleep(Duration::from_secs(seconds)).await;
-            if is_written_over {
-                checks.store.put(&"0".into(), "b".into()).await.unwrap();
-            }
-            let _ = tokio::time::timeout(ROUND, checks.ahead(&lookups).await.count()).await;
-            let began = Instant::now();
-            let found = checks.for_commits(lookups.clone()).await;
-            assert_eq!(found == [sound(&lookups[0].file)], is_renewed, "{seconds} s");
-            assert!(!is_renewed || began.elapsed().is_zero());
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn lookups_that_take_longer_than_a_round_add_up() {
-        for (files, seconds, rounds) in [(1, 7, 2), (41, 1, 9)] {
-            let (store, lookups) = staged(files, seconds).await;
-            let finds_all = async || {
-                let found = store.clone().for_commits(lookups.clone()).await;
-                found.iter().all(|it| matches!(it, Sighting::Found { .. }))
-            };
-            for _ in 1..rounds {
-                assert!(!finds_all().await);
-            }
-            assert!(finds_all().await, "{files} files");
-            assert!(!finds_all().await, "what has been used is not kept");
-        }
-    }
-}
+mod tests;

@@ -311,8 +311,8 @@ pub struct DigestPage {
     pub bundles: Vec<(BundleId, HeldRows)>,
     /// Those that hold [`HeldRows::NONE`].
     pub empty: BundleSet,
-    /// Where the next page starts.
-    pub next: Option<BundleId>,
+    /// Where each later page starts.
+    pub later: Vec<BundleId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -96,7 +96,7 @@ pub(crate) struct Run {
 
 impl Run {
     pub fn new(header: Header, spec: Spec, mut jobs: Jobs, now: Tick) -> Self {
-        let comparison = Comparison::new(&header, &spec);
+        let comparison = Comparison::new(&spec);
         let total = spec.bundles.len();
         let mut run = Self {
             phase: if header.opened.is_some() { Phase::Accepted } else { Phase::Recording },

@@ -4,6 +4,8 @@
 //! what the bundle holds at that moment, so it needs no pin and no lock: if other rows got there
 //! first, or a file is bad, the job fails and its next generation uploads.
 
+use std::iter::successors;
+
 use rebundle_model::catalog_link::{DigestPage, HeldRows};
 use rebundle_model::digest::DigestKey;
 use rebundle_model::job::Manifest;
@@ -70,7 +72,8 @@ pub fn page(txn: &Txn, id: &RunId, from: BundleId) -> Result<DigestPage> {
         })?;
         Ok((bundles, BundleSet::from_iter(empty)))
     })?;
-    Ok(DigestPage { bundles, empty, next: rest.iter().next() })
+    let next = |start: &BundleId| onwards(BundleId(start.0 + span)).iter().next();
+    Ok(DigestPage { bundles, empty, later: successors(rest.iter().next(), next).collect() })
 }
 
 /// What a function's job would put in a bundle that holds `now`. None if it would keep rows that are

@@ -170,7 +170,7 @@ fn digests_come_in_pages_of_the_runs_own_bundles() {
             let answer = catalog.call(Call::Digests { run: id("again"), from: start });
             let Ok(CallAnswer::Digests(page)) = answer else { panic!("{answer:?}") };
             pages.push(Vec::from_iter(page.bundles.iter().map(|(at, held)| (at.0, held.digest))));
-            from = page.next;
+            from = page.later.first().copied();
         }
         assert_eq!(pages, [[(1, digest(5))], [(last, digest(5))]]);
     }

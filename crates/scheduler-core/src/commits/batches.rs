@@ -202,7 +202,8 @@ impl Scheduler {
             // Failing its run would not end a panic here, since a sealed job must still be sent.
             self.for_run(job.run.clone(), |it| {
                 it.catalog.kept_files.leave_line(&job);
-                let is_seen = it.catalog.queue.take_sighting(&job, it.now.tick);
+                let is_seen =
+                    it.catalog.queue.take_sighting(&job, it.now.tick) && !it.catalog.pace.is_slow();
                 if let Some((sent, sealed)) = it.sealed_mut(&job) {
                     seen.extend(is_seen.then_some(commits.len()));
                     *sent.commits += 1;

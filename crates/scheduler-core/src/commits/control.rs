@@ -11,7 +11,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
 use rebundle_model::catalog_link::{
-    CONTROL_BYTES, Call, CallAnswer, MAX_CALLS_PER_REQUEST, RequestId, RowCount,
+    CONTROL_BYTES, Call, CallAnswer, DigestPage, MAX_CALLS_PER_REQUEST, RequestId, RowCount,
 };
 use rebundle_model::{BundleId, Problem, ProblemKind, RunId, TableName, Tick, size};
 
@@ -51,7 +51,8 @@ pub(crate) struct Control {
     rechecks: BTreeSet<RunId>,
     /// The catalog has yet to hear which runs this scheduler keeps.
     pub(super) closes_others: bool,
-    digests: BTreeMap<RunId, BundleId>,
+    /// By where each page starts, so that runs which could share a scan get their last ones together.
+    digests: BTreeSet<(BundleId, RunId)>,
     /// What recent requests were about, since an answer to any copy will do. Each has the
     /// count of requests at which it is forgotten.
     sent: BTreeMap<RequestId, (u64, Vec<Subject>)>,
@@ -84,6 +85,8 @@ enum Subject {
     Open(RunId, RequestId),
     Release(RunId, Offer),
     Trial(RunId, Offer, Vec<BundleId>),
+    /// The first page, after the run's open in one request.
+    OpeningDigests(RunId),
     Digests(RunId, BundleId),
     Recheck(RunId, Call),
     Close(RunId),
@@ -130,7 +133,7 @@ impl Control {
     }
 
     pub fn fetch_digests(&mut self, run: RunId, from: BundleId) {
-        self.digests.insert(run, from);
+        self.has_new_calls |= self.digests.insert((from, run));
     }
 
     pub fn recheck(&mut self, run: RunId) {
@@ -225,11 +228,14 @@ impl Scheduler {
         });
         // A run's first page follows its open in one request, so that a small one costs no other.
         let opening = control.opens.values().filter_map(|line| line.values().next());
-        let opening = opening.filter_map(|run| Some((run, self.runs[run].next_digests()?)));
-        let pages = opening.chain(control.digests.iter().map(|(run, from)| (run, *from)));
-        let pages = pages.map(|(run, from)| {
-            (Subject::Digests(run.clone(), from), Call::Digests { run: run.clone(), from })
+        let opening = opening.filter_map(|run| {
+            let from = self.runs[run].comparison.missing_pages().find(|it| it.0 == 0)?;
+            Some((Subject::OpeningDigests(run.clone()), Call::Digests { run: run.clone(), from }))
         });
+        let pages =
+            opening.chain(control.digests.iter().cloned().map(|(from, run)| {
+                (Subject::Digests(run.clone(), from), Call::Digests { run, from })
+            }));
         let rechecks = control.rechecks.iter().filter_map(|run| {
             let call = self.runs[run].recheck_call()?;
             Some((Subject::Recheck(run.clone(), call.clone()), call))
@@ -293,9 +299,6 @@ impl Scheduler {
         for (subject, answer) in subjects.into_iter().zip(answers) {
             let control = &mut self.catalog.control;
             match (subject, answer) {
-                (Subject::Digests(run, _), Err(problem)) if is_put_off(&problem) => {
-                    self.on_digests_put_off(&run);
-                }
                 (_, Err(problem)) if is_put_off(&problem) => {}
                 (
                     Subject::Describe(call),
@@ -336,15 +339,17 @@ impl Scheduler {
                         self.for_run(run.clone(), |it| it.on_rows_counted(&run, offer, count));
                     }
                 }
-                (Subject::Digests(run, from), answer @ (Ok(CallAnswer::Digests(_)) | Err(_))) => {
-                    if control.digests.get(&run) == Some(&from) {
-                        control.digests.remove(&run);
-                    }
-                    // An error says that the open before it was refused.
-                    if let Ok(CallAnswer::Digests(page)) = answer {
-                        self.for_run(run.clone(), |it| it.on_digests(&run, from, page));
-                    }
-                    self.stop_awaiting_digests(&run);
+                (Subject::OpeningDigests(run), Ok(CallAnswer::Digests(page))) => {
+                    self.on_page(run, BundleId(0), page);
+                }
+                // The open before it was refused, or put off.
+                (Subject::OpeningDigests(_), Err(_)) => {}
+                (Subject::Digests(run, from), Ok(CallAnswer::Digests(page))) => {
+                    self.on_page(run, from, page);
+                }
+                // The run goes on, and writes those bundles anew.
+                (Subject::Digests(run, from), Err(_)) => {
+                    self.on_page(run, from, DigestPage::default());
                 }
                 (
                     Subject::Recheck(run, call),
@@ -376,6 +381,14 @@ impl Scheduler {
                 }
             }
         }
+    }
+
+    fn on_page(&mut self, run: RunId, from: BundleId, page: DigestPage) {
+        let control = &mut self.catalog.control;
+        // Those that did not fit the reply need no pause.
+        control.has_new_calls |=
+            control.digests.remove(&(from, run.clone())) && !control.digests.is_empty();
+        self.for_run(run.clone(), |it| it.on_digests(&run, from, page));
     }
 
     pub(crate) fn expire_describes(&mut self) {

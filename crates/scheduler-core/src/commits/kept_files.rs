@@ -42,7 +42,7 @@ impl KeptFiles {
 
 impl Scheduler {
     /// For a job that has just been sealed. The requests of a short run are too few to matter.
-    pub(super) fn prepare_kept_files(&mut self, job: &JobId) {
+    pub(super) fn await_reading(&mut self, job: &JobId) {
         let bundles = self.runs[&job.run].counts.total;
         if self.config.workers_look_after.is_some_and(|files| bundles > files)
             && self.inspections.is_linked()
@@ -50,11 +50,18 @@ impl Scheduler {
             && matches!(sealed.manifest, Manifest::Restore | Manifest::Unchanged(_))
             && sealed.manifest.digest().is_none_or(|it| it.rows > 0)
         {
-            let commit = Commit { job: job.clone(), manifest: sealed.manifest.clone() };
-            let due = self.catalog.kept_files.due.entry(job.run.clone());
-            due.or_insert((self.now.tick + GATHER_FOR, Vec::new())).1.push(commit);
             self.catalog.queue.await_look(job.clone());
+            self.catalog.lookahead.add(job.clone());
         }
+    }
+
+    /// For such a job, once its turn is near.
+    pub(super) fn gather_reading(&mut self, job: JobId, manifest: Manifest) {
+        if !self.inspections.is_linked() {
+            return self.catalog.queue.looked(job, None);
+        }
+        let due = self.catalog.kept_files.due.entry(job.run.clone());
+        due.or_insert((self.now.tick + GATHER_FOR, Vec::new())).1.push(Commit { job, manifest });
     }
 
     pub(super) fn ask_to_prepare(&mut self) {
@@ -87,7 +94,7 @@ impl Scheduler {
     /// For when the catalog has answered, which shows that the line moves. No commit waits for this.
     pub(super) fn renew_readings(&mut self) {
         let (link, now) = (&mut self.catalog, self.now.tick);
-        if link.kept_files.read.is_empty() || link.quota.is_limited(now) {
+        if link.kept_files.read.is_empty() || link.quota.is_limited(now) || link.pace.is_slow() {
             return;
         }
         let mut aged = Vec::new();

@@ -1,12 +1,10 @@
-//! Has workers look staged files up while their manifests become durable, so that the commits need
-//! not wait for the store.
+//! Has workers look staged files up ahead of their commits, so that those need not wait for the store.
 //!
 //! A worker can only vouch for a file. Whatever it does not find, or not in time, the catalog looks up
 //! and judges. So it does a run's first files, which show that it sees the store as the workers do.
 //! Its next files wait for that verdict, or thousands would queue for the catalog's lookups.
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -26,7 +24,6 @@ const PATIENCE_WITH_FIRST: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub(super) struct Looks {
-    due: Vec<Staged>,
     asked: BTreeMap<JobId, (LinkId, Tick)>,
     /// Workers take turns.
     last_link: Option<LinkId>,
@@ -37,55 +34,54 @@ pub(super) struct Looks {
 struct FirstFiles {
     count: u64,
     /// The jobs after them, and since when they wait.
-    waiting: Vec<Staged>,
+    waiting: Vec<JobId>,
     since: Option<Tick>,
     is_given_up: bool,
 }
 
 impl Scheduler {
     /// For a job that has just been sealed.
-    pub(crate) fn look_ahead(&mut self, job: &JobId) {
-        self.prepare_kept_files(job);
+    pub(super) fn await_lookup(&mut self, job: &JobId) {
         let Some(enough) = self.config.workers_look_after else { return };
-        let files = self.sealed_mut(job).map(|(_, sealed)| sealed.manifest.files().to_vec());
-        let Some(files) = files.filter(|it| job.generation == 0 && !it.is_empty()) else { return };
-        let (looks, staged) = (&mut self.catalog.looks, Staged { job: job.clone(), files });
+        let files = self.sealed_mut(job).map_or(0, |(_, sealed)| sealed.manifest.files().len());
+        if job.generation > 0 || files == 0 {
+            return;
+        }
         if self.runs[&job.run].sound_files >= enough {
-            looks.due.push(staged);
+            self.catalog.lookahead.add(job.clone());
         } else {
-            let first = looks.first_files.entry(job.run.clone()).or_default();
+            let first = self.catalog.looks.first_files.entry(job.run.clone()).or_default();
             if first.is_given_up || first.count < enough + enough / SPARE_PART {
-                return first.count += staged.files.len() as u64;
+                return first.count += files as u64;
             }
-            first.waiting.push(staged);
+            first.waiting.push(job.clone());
             first.since.get_or_insert(self.now.tick);
             self.out.count(Rare::FirstFilesAwaited);
         }
         self.catalog.queue.await_look(job.clone());
     }
 
-    fn judge_first_files(&mut self) {
-        let (Looks { first_files, due, .. }, now) = (&mut self.catalog.looks, self.now.tick);
-        first_files.retain(|id, first| {
+    pub(super) fn judge_first_files(&mut self) {
+        let now = self.now.tick;
+        self.catalog.looks.first_files.retain(|id, first| {
             let run = self.runs.get(id).filter(|it| it.is_working());
             if run.is_some_and(|it| Some(it.sound_files) >= self.config.workers_look_after) {
-                due.append(&mut first.waiting);
+                first.waiting.drain(..).for_each(|it| self.catalog.lookahead.add(it));
                 return false;
             }
             if let Some(since) = first.since
                 && (now - since >= PATIENCE_WITH_FIRST
                     || run.is_none_or(|it| it.sealed <= first.waiting.len() as u64))
             {
-                first.waiting.drain(..).for_each(|it| self.catalog.queue.looked(it.job, None));
+                first.waiting.drain(..).for_each(|it| self.catalog.queue.looked(it, None));
                 (first.since, first.is_given_up) = (None, true);
             }
             run.is_some()
         });
     }
 
-    pub(super) fn ask_for_looks(&mut self) {
-        self.judge_first_files();
-        for jobs in &mem::take(&mut self.catalog.looks.due).into_iter().chunks(AT_ONCE) {
+    pub(super) fn ask_for_lookups(&mut self, jobs: Vec<Staged>) {
+        for jobs in &jobs.into_iter().chunks(AT_ONCE) {
             let looks = &mut self.catalog.looks;
             let Some(link) = self.fleet.next_responsive(looks.last_link) else {
                 jobs.for_each(|it| self.catalog.queue.looked(it.job, None));

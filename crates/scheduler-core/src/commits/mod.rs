@@ -6,6 +6,7 @@
 mod batches;
 mod control;
 mod kept_files;
+mod lookahead;
 mod looks;
 mod pace;
 mod queue;
@@ -23,6 +24,7 @@ pub(crate) use batches::Limit;
 use batches::Quota;
 use control::Control;
 use kept_files::KeptFiles;
+use lookahead::Lookahead;
 use looks::Looks;
 use pace::Pace;
 use queue::CommitQueue;
@@ -32,6 +34,7 @@ pub(crate) struct CatalogLink {
     pub pace: Pace,
     pub queue: CommitQueue,
     pub quota: Quota,
+    lookahead: Lookahead,
     looks: Looks,
     kept_files: KeptFiles,
     pub control: Control,
@@ -46,6 +49,7 @@ impl CatalogLink {
             pace: Pace::default(),
             queue: CommitQueue::default(),
             quota: Quota::new(now),
+            lookahead: Lookahead::default(),
             looks: Looks::default(),
             kept_files: KeptFiles::default(),
             control: Control::default(),
@@ -58,8 +62,7 @@ impl Scheduler {
     pub(crate) fn talk_to_catalog(&mut self) {
         self.seal_restores();
         self.spare_bundles();
-        self.ask_for_looks();
-        self.ask_to_prepare();
+        self.begin_looks();
         let queue = &self.catalog.queue;
         let may_hurry = queue.backlog() > 0 && !self.catalog.quota.is_limited(self.now.tick);
         let mut ending = self.runs.values().filter(|run| run.awaits_only_outcomes()).peekable();
@@ -97,6 +100,8 @@ impl Scheduler {
                 };
                 self.catalog.pace.sent(self.now.tick, id, jobs);
                 self.out.act(Action::ToCatalog(Request { id, body }));
+                self.catalog.lookahead.note_sent(self.now.tick, jobs.unwrap_or(0));
+                self.begin_looks();
                 // So that the wake-up for its timeout is set.
                 self.time_out_batches(hurry);
             }
@@ -124,12 +129,16 @@ impl Scheduler {
 
     pub(crate) fn on_reply(&mut self, Reply { id, body, lookup_ms, queue_ms }: Reply) {
         let (now, lookups) = (self.now.tick, Duration::from_millis(lookup_ms));
+        let queue = Duration::from_millis(queue_ms);
+        let in_flight = self.catalog.queue.awaited().len();
+        if body != ReplyBody::Overloaded {
+            self.catalog.pace.note_queue(queue, in_flight);
+        }
         match body {
             ReplyBody::Jobs(answers) => {
-                let in_flight = self.catalog.queue.awaited().len();
                 self.on_job_answers(id, answers);
                 self.renew_readings();
-                self.catalog.pace.resize(now, id, Duration::from_millis(queue_ms), in_flight);
+                self.catalog.pace.resize(now, id, queue, in_flight);
                 self.catalog.pace.answered(now, id, lookups, self.catalog.quota.is_limited(now));
             }
             ReplyBody::Control(answers) => {

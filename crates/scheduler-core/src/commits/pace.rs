@@ -50,6 +50,8 @@ const WIDEST_WINDOW: usize = 48;
 const QUEUE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(250));
 /// An answer that takes longer than this has probably queued at the store, which that does not show.
 const SLOW_ANSWER: Duration = Duration::from_millis(1600);
+/// Turns this far apart leave the catalog the time to look at each commit's files itself.
+const SLOW_TURN: Duration = Duration::from_millis(800);
 /// The window halves each time that so long passes without half of it in flight.
 const UNUSED_FOR: Duration = Duration::from_secs(2);
 const REMEMBERED_ANSWERS: usize = 7;
@@ -59,6 +61,8 @@ const REMEMBERED_REQUESTS: usize = 256;
 pub(crate) struct Pace {
     pub requests_sent: u64,
     pub requests_refused: u64,
+    /// How far apart the catalog's turns are, by the last answer.
+    turn: Duration,
     gap: Option<Duration>,
     linger: Option<Duration>,
     last_sent: Option<Tick>,
@@ -89,6 +93,16 @@ impl Pace {
     /// The time for a part-filled batch that nobody is waiting for.
     pub(super) fn gathered(&self) -> Tick {
         self.last_batch.map_or(Tick(0), |sent| sent + self.linger.unwrap_or(LEAST_LINGER))
+    }
+
+    /// For an answer which says how long the next request would `queue`, behind those `in_flight`.
+    pub(super) fn note_queue(&mut self, queue: Duration, in_flight: usize) {
+        self.turn = queue / in_flight.max(1) as u32;
+    }
+
+    /// Whether what was seen ahead of a commit would be old by its swap.
+    pub(super) fn is_slow(&self) -> bool {
+        self.turn.max(self.gap.unwrap_or_default()) >= SLOW_TURN
     }
 
     pub fn full_batches_at_once(&self) -> usize {

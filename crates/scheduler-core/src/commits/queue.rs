@@ -14,8 +14,8 @@ use rebundle_model::{JobId, RunId, Tick};
 
 use crate::{IndexMap, IndexSet};
 
-/// A full backlog takes up to 20 s. A commit that waits longer has been held up, and its files may be lost since.
-const SIGHTING_COUNTS_FOR: Duration = Duration::from_secs(25);
+/// The line takes 2 to 4 s. A commit that waits longer has been held up, and its files may be lost since.
+const SIGHTING_COUNTS_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct CommitQueue {
@@ -23,7 +23,7 @@ pub(crate) struct CommitQueue {
     jobs: IndexMap<JobId, Option<Tick>>,
     by_unresolved_since: BTreeSet<(Tick, JobId)>,
     recording: IndexSet<JobId>,
-    /// Their files are being looked up or read. Each has what it would be recorded with, once it is.
+    /// Their files are yet to be looked up or read. Each has what it would be recorded with, once it is.
     looking: BTreeMap<JobId, Option<Line>>,
     /// When a worker has found their files. That counts for their first commit.
     seen: IndexMap<JobId, Tick>,
@@ -77,6 +77,10 @@ impl CommitQueue {
     /// It is not sent before [`Self::looked`] either.
     pub(super) fn await_look(&mut self, job: JobId) {
         self.looking.insert(job, None);
+    }
+
+    pub(super) fn awaits_look(&self, job: &JobId) -> bool {
+        self.looking.contains_key(job)
     }
 
     pub(super) fn looked(&mut self, job: JobId, seen: Option<Tick>) {
@@ -193,6 +197,10 @@ impl CommitQueue {
 
     pub(super) fn runs_in_line(&self) -> impl Iterator<Item = &RunId> {
         self.unsent.keys()
+    }
+
+    pub(super) fn in_line(&self, run: &RunId) -> usize {
+        self.unsent.get(run).map_or(0, VecDeque::len)
     }
 
     pub(super) fn pop_ask(&mut self) -> Option<JobId> {

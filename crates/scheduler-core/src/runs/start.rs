@@ -19,7 +19,7 @@ use crate::{Rare, Scheduler};
 const RESTORES_AT_ONCE: usize = 4000;
 
 impl Scheduler {
-    /// Does nothing until the run is admitted and its sources' listings and first digests are here.
+    /// Does nothing until the run is admitted and its sources' listings and digests are here.
     pub(crate) fn start(&mut self, id: &RunId) {
         if !self.panics.is_parked(id) {
             self.for_run(id.clone(), |it| it.start_if_ready(id));
@@ -37,14 +37,11 @@ impl Scheduler {
         {
             return;
         }
-        if let Some(from) = self.runs[id].next_digests() {
-            self.catalog.control.fetch_digests(id.clone(), from);
-        }
-        let run = self.runs.get_mut(id).expect("it was just there");
         // Until it has its inputs, results wait too.
-        if run.comparison.is_awaited {
+        if !self.fetch_digests(id) {
             return;
         }
+        let run = self.runs.get_mut(id).expect("it was just there");
         if let Some(function) = run.function().filter(|_| run.inputs.is_none()) {
             let Some(inputs) = self.sources.inputs((function, &run.spec.bundles), &mut self.out)
             else {

@@ -3,10 +3,10 @@
 //! A run begins by uploading, so one that changes everything pays only for the digests. Once it has
 //! seen that it changes few bundles, it only digests them, and computes again those that differ.
 //!
-//! All that is known here is advice, and is forgotten at a takeover. The catalog compares again.
+//! A run starts only once all pages of its table's digests are here, or a bundle whose page was late would
+//! pass for changed. They are advice, and are forgotten at a takeover. The catalog compares again.
 
 use std::collections::BTreeMap;
-use std::mem;
 
 use rebundle_model::catalog_link::{DigestPage, HeldRows};
 use rebundle_model::digest::Comparing;
@@ -16,8 +16,8 @@ use rebundle_model::{BundleId, BundleSet, JobId, RunId};
 
 use crate::config::sabotaged;
 use crate::job::Accepted;
-use crate::run::{Phase, Run};
-use crate::stored::{Header, Purpose, Spec};
+use crate::run::Run;
+use crate::stored::{Purpose, Spec};
 use crate::{Config, Rare, Scheduler};
 
 /// What is left of the evidence after each further bundle.
@@ -38,10 +38,8 @@ pub(crate) struct Comparison {
     /// Of the bundles that are not sealed yet.
     held: BTreeMap<BundleId, HeldRows>,
     empty: BundleSet,
-    /// Those are complete below this bundle.
-    next_page: Option<BundleId>,
-    /// The first page did not come with the open. The run starts once it is here.
-    pub(super) is_awaited: bool,
+    /// Where each page that is known of starts, and whether it has been answered.
+    pages: BTreeMap<BundleId, bool>,
     /// Recent bundles. Digesting first spares an unchanged one's upload, and reads a changed one's
     /// input twice.
     unchanged: Evidence,
@@ -55,11 +53,16 @@ struct Evidence {
 }
 
 impl Comparison {
-    pub(crate) fn new(header: &Header, spec: &Spec) -> Self {
+    pub(crate) fn new(spec: &Spec) -> Self {
         let compares = matches!(&spec.purpose, Purpose::Function(it) if !it.rewrite);
         let (held, empty, unchanged, changed) = Default::default();
-        let is_awaited = compares && header.opened.is_some();
-        Self { held, empty, next_page: Some(BundleId(0)), is_awaited, unchanged, changed }
+        let pages = compares.then_some((BundleId(0), false)).into_iter().collect();
+        Self { held, empty, pages, unchanged, changed }
+    }
+
+    /// Where the pages start that it still needs. The first tells of all others.
+    pub(crate) fn missing_pages(&self) -> impl Iterator<Item = BundleId> {
+        self.pages.iter().filter(|(_, is_answered)| !**is_answered).map(|(from, _)| *from)
     }
 
     fn observe(&mut self, is_unchanged: bool, bytes: u64) {
@@ -78,12 +81,6 @@ impl Comparison {
 }
 
 impl Run {
-    /// Where the page of the table's digests starts that it needs next, if any.
-    pub fn next_digests(&self) -> Option<BundleId> {
-        let compares = !self.function()?.rewrite;
-        self.comparison.next_page.filter(|_| compares)
-    }
-
     /// Ordinary bundles from across its range, which soon tell how much it changes.
     pub fn sample(&self) -> Vec<BundleId> {
         let held = self.comparison.held.iter().filter(|(_, held)| held.bytes > 0);
@@ -128,10 +125,9 @@ impl Run {
 
     /// A user's run computes all that it was asked to.
     fn may_spare(&self, job: &JobId) -> bool {
-        let is_unknown = self.comparison.next_page.is_some_and(|next| next <= job.bundle);
         self.function().and_then(|it| it.mandate.as_ref()?.remaking()).is_some()
             && self.recheck.is_none()
-            && (self.held_for(job).is_some() || is_unknown && job.generation == 0)
+            && self.held_for(job).is_some()
             && self.working(job).is_some_and(|job| !job.must_write)
     }
 
@@ -151,31 +147,22 @@ impl Run {
 }
 
 impl Scheduler {
-    pub(crate) fn on_digests_put_off(&mut self, id: &RunId) {
-        if let Some(run) = self.runs.get_mut(id).filter(|run| run.phase == Phase::Answered)
-            && let Some(from @ BundleId(0)) = run.next_digests()
-        {
-            run.comparison.is_awaited = true;
-            self.catalog.control.fetch_digests(id.clone(), from);
-        }
-    }
-
-    pub(crate) fn stop_awaiting_digests(&mut self, id: &RunId) {
-        if self.runs.get_mut(id).is_some_and(|run| mem::take(&mut run.comparison.is_awaited)) {
-            self.start(id);
-        }
+    /// Asks for all pages that the run lacks. Returns whether there are none.
+    pub(super) fn fetch_digests(&mut self, id: &RunId) -> bool {
+        let missing = Vec::from_iter(self.runs[id].comparison.missing_pages());
+        missing.iter().for_each(|from| self.catalog.control.fetch_digests(id.clone(), *from));
+        missing.is_empty()
     }
 
     pub(crate) fn on_digests(&mut self, id: &RunId, from: BundleId, page: DigestPage) {
-        let Some(run) = self.runs.get_mut(id) else { return };
-        if run.next_digests() == Some(from) {
-            run.comparison.held.extend(page.bundles);
-            run.comparison.empty = run.comparison.empty.union(&page.empty);
-            run.comparison.next_page = page.next;
-            match page.next {
-                Some(next) => self.catalog.control.fetch_digests(id.clone(), next),
-                None => self.put_sample_first(id),
-            }
+        let Some(Run { comparison, .. }) = self.runs.get_mut(id) else { return };
+        let Some(is_answered @ false) = comparison.pages.get_mut(&from) else { return };
+        *is_answered = true;
+        comparison.held.extend(page.bundles);
+        comparison.empty = comparison.empty.union(&page.empty);
+        page.later.into_iter().for_each(|from| _ = comparison.pages.entry(from).or_default());
+        if self.fetch_digests(id) {
+            self.start(id);
         }
     }
 
@@ -193,8 +180,6 @@ impl Scheduler {
     /// changed, the spans that were only digested are free again.
     pub(crate) fn compare(&mut self, id: &JobId) -> bool {
         let run = self.runs.get_mut(&id.run).expect("a result ends no run");
-        let is_diff = run.header.diff.is_some();
-        let is_known = run.comparison.next_page.is_none_or(|next| id.bundle < next);
         let (held, job) = (run.held_for(id).copied(), run.working(id).expect("it is not sealed"));
         let (digest, is_repeat) = (job.digest(), job.must_write);
         let is_unchanged = held.zip(digest).is_some_and(|(held, it)| held.digest.is_identical(it));
@@ -212,8 +197,7 @@ impl Scheduler {
         }
         let job =
             self.runs.get_mut(&id.run).and_then(|run| run.needs(id)).expect("it is not sealed");
-        let is_left_to_catalog = !is_known && digest.is_some() && !is_diff;
-        if is_unchanged || is_left_to_catalog || !job.accepted.iter().any(Accepted::lacks_files) {
+        if is_unchanged || !job.accepted.iter().any(Accepted::lacks_files) {
             return true;
         }
         if sabotaged!(self.config, SealWithoutDigestedRows) {

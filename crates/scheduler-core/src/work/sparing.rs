@@ -61,14 +61,14 @@ impl Run {
 }
 
 impl Scheduler {
-    /// Goes on as the table's digests arrive and the catalog settles jobs, so that no step grows with the table.
+    /// Goes on as the catalog settles jobs, so that no step grows with the table.
     pub(crate) fn spare_bundles(&mut self) {
         let at_once = self.config.bundles_per_step.unwrap_or(SPARED_AT_ONCE);
         let is_ready = |run: &&mut Run| {
             !run.to_spare.is_empty()
                 && run.is_working()
                 && run.sealed <= at_once as u64
-                && run.next_digests().is_none()
+                && run.inputs.is_some()
         };
         let slice = |run: &mut Run| (run.header.run.clone(), run.to_spare.take_first(at_once));
         for (id, bundles) in self.runs.values_mut().filter(is_ready).map(slice).collect_vec() {

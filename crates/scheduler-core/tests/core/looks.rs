@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use rebundle_model::JobId;
 use rebundle_model::api::nodes::Faults;
-use rebundle_model::catalog_link::RequestBody;
+use rebundle_model::catalog_link::{Commit, RequestBody};
 use rebundle_scheduler_core::{Config, Event, Rare};
 
 use crate::harness::{Ask, World};
@@ -95,34 +95,104 @@ fn a_commit_that_keeps_files_waits_until_they_are_read_or_that_is_given_up() {
     }
 }
 
-#[test]
-fn a_reading_that_waits_in_a_backlog_is_renewed_just_before_its_commit_leaves() {
+/// A commit, as it was first sent.
+struct Sent {
+    /// How long ago each look ahead of it began, in ms and oldest first.
+    looks: Vec<u64>,
+    is_seen: bool,
+}
+
+/// Reruns of so many bundles in all, behind a choked catalog.
+#[derive(Clone, Copy, Debug)]
+struct Reruns {
+    tables: u64,
+    jobs: u64,
+    requests_per_minute: u32,
+    /// How long each look at a file takes.
+    look_ms: u64,
+}
+
+const DOZEN: Reruns = Reruns { tables: 12, jobs: 48_000, requests_per_minute: 350, look_ms: 25 };
+/// Of the 2,917 a second that its requests allow, with its start and its end.
+const DOZENS_RATE: u64 = 2300;
+const ONE: Reruns = Reruns { tables: 1, jobs: 12_000, requests_per_minute: 120, ..DOZEN };
+
+/// Gives their commits, and how many the catalog settled a second. Unless they `are_equal` to the
+/// tables' rows, the tables are new.
+fn rerun(reruns: Reruns, are_equal: bool) -> (Vec<Sent>, u64) {
+    let Reruns { tables, jobs, requests_per_minute, look_ms } = reruns;
     let config = Config { workers_look_after: Some(50), ..Config::default() };
-    let mut world = World::new(config, 8, 4, vec![10; 3000]);
+    let mut world = World::new(config, 8, 8, vec![10; (jobs / tables) as usize]);
+    let run_all = |world: &mut World, round| {
+        let ask = |it| Ask::new(&format!("r{round}_{it}")).table(&format!("t{it}"));
+        (0..tables).for_each(|it| _ = world.submit(ask(it)));
+        (0..tables).for_each(|it| _ = world.finish(&ask(it).run));
+    };
     world.functions.row_digest = Some(1);
     world.step(Event::InspectionLinkOpened);
-    let tables = ["a", "b", "c"];
-    tables.iter().for_each(|it| _ = world.submit(Ask::new(&format!("{it}0")).table(it)));
-    tables.iter().for_each(|it| _ = world.finish(&format!("{it}0")));
-    world.set_faults(Faults { requests_per_minute: Some(200), ..Faults::NONE });
-    let readings = Rc::new(RefCell::new(BTreeMap::<JobId, Vec<u64>>::new()));
-    let ages = Rc::new(RefCell::new(Vec::new()));
-    let noted = Rc::clone(&readings);
-    world.on_prepare = Box::new(move |now, jobs| {
-        jobs.iter().for_each(|it| noted.borrow_mut().entry(it.clone()).or_default().push(now));
-    });
-    let noted = Rc::clone(&ages);
+    if are_equal {
+        run_all(&mut world, 0);
+        world.pass(60_000);
+    }
+    world.set_faults(Faults { requests_per_minute: Some(requests_per_minute), ..Faults::NONE });
+    (world.look_up_ms, world.prepare_ms) = (look_ms, look_ms + 75);
+    world.lookup_ms = Box::new(move |_, files| look_ms * files.div_ceil(512));
+    let looks = Rc::new(RefCell::new(BTreeMap::<JobId, Vec<u64>>::new()));
+    let note = {
+        let looks = Rc::clone(&looks);
+        move |now, jobs: &[JobId]| {
+            jobs.iter().for_each(|it| looks.borrow_mut().entry(it.clone()).or_default().push(now));
+        }
+    };
+    (world.on_prepare, world.on_look_up) = (Box::new(note.clone()), Box::new(note));
+    let sent = Rc::new(RefCell::new(BTreeMap::new()));
+    let noted = Rc::clone(&sent);
     world.on_request = Box::new(move |now, request| {
-        let RequestBody::Jobs { commits, .. } = &request.body else { return };
-        for times in commits.iter().map(|it| readings.borrow()[&it.job].clone()) {
-            noted.borrow_mut().push((now - times[0], now - times[times.len() - 1], times.len()));
+        let RequestBody::Jobs { commits, seen, .. } = &request.body else { return };
+        for (at, Commit { job, .. }) in commits.iter().enumerate() {
+            let times = looks.borrow_mut().remove(job).unwrap_or_default();
+            let looks = times.into_iter().map(|it| now - it).collect();
+            let sent = Sent { looks, is_seen: seen.contains(&at) };
+            noted.borrow_mut().entry(job.clone()).or_insert(sent);
         }
     });
-    tables.iter().for_each(|it| _ = world.submit(Ask::new(&format!("{it}1")).table(it)));
-    tables.iter().for_each(|it| _ = world.finish(&format!("{it}1")));
-    let ages = ages.take();
-    assert!(ages.iter().filter(|(first, ..)| *first > 2000).count() > 2000, "no backlog");
-    assert_eq!(ages.iter().find(|(_, last, count)| *last > 1300 || *count > 3), None);
+    let began = world.now;
+    run_all(&mut world, 1);
+    let sent = Vec::from_iter(sent.take().into_values());
+    (sent, jobs * 1000 / (world.now - began))
+}
+
+#[test]
+fn a_backlogs_kept_files_are_read_as_their_turn_nears_and_renewed_just_before_it() {
+    for reruns in [Reruns { tables: 3, jobs: 9000, requests_per_minute: 200, ..DOZEN }, DOZEN] {
+        let (sent, rate) = rerun(reruns, true);
+        for Sent { looks, .. } in sent {
+            let is_fresh = looks[0] < 5000 && looks[looks.len() - 1] <= 1300;
+            assert!(is_fresh && looks.len() <= 3, "{looks:?}");
+        }
+        assert!(reruns.tables < 12 || rate > DOZENS_RATE, "{rate}");
+    }
+}
+
+#[test]
+fn a_backlogs_new_files_are_looked_up_once_as_their_turn_nears() {
+    for reruns in [ONE, DOZEN, Reruns { look_ms: 700, ..DOZEN }] {
+        let (sent, rate) = rerun(reruns, false);
+        assert!(sent.iter().filter(|it| !it.is_seen).count() < sent.len() / 20);
+        for Sent { looks, .. } in sent.iter().filter(|it| it.is_seen) {
+            assert!(matches!(looks[..], [age] if age < 5000 + reruns.look_ms), "{looks:?}");
+        }
+        assert!(reruns.tables < 12 || rate > DOZENS_RATE, "{rate}");
+    }
+}
+
+#[test]
+fn a_catalog_whose_turns_are_far_apart_looks_for_itself() {
+    let reruns = Reruns { jobs: 4000, requests_per_minute: 30, ..ONE };
+    let (sent, _) = rerun(reruns, false);
+    assert_eq!(sent.iter().filter(|it| it.is_seen).count(), 0);
+    let (sent, _) = rerun(reruns, true);
+    assert!(sent.iter().all(|it| it.looks.len() == 1), "a reading was renewed");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod admission;
 mod bursts;
 mod closing;
+mod digests;
 mod ending;
 mod failures;
 mod fairness;

@@ -75,12 +75,16 @@ pub struct World {
     pub largest_message: usize,
     /// How long the catalog takes to look up some files, given the time and their number.
     pub lookup_ms: Box<dyn FnMut(u64, u64) -> u64>,
+    /// And how long a worker takes.
+    pub look_up_ms: u64,
     pub long_read_ms: u64,
     /// How long it takes to have the files read that commits will keep.
     pub prepare_ms: u64,
     /// Hears of that, with the time.
     pub on_prepare: Box<Listener<[JobId]>>,
-    /// Likewise of each request.
+    /// Likewise of the jobs whose files a worker is to look up.
+    pub on_look_up: Box<Listener<[JobId]>>,
+    /// And of each request.
     pub on_request: Box<Listener<Request>>,
     /// The records that the scheduler has written, each as often as it has.
     pub records_written: usize,
@@ -129,9 +133,11 @@ impl World {
             reply_ms: HOP_MS,
             largest_message: 0,
             lookup_ms: Box::new(|_, files| 2 + files / 8),
+            look_up_ms: 0,
             long_read_ms: 100,
             prepare_ms: 100,
             on_prepare: Box::new(|_, _| {}),
+            on_look_up: Box::new(|_, _| {}),
             on_request: Box::new(|_, _| {}),
             records_written: 0,
             is_missing: Box::new(|_| false),
@@ -370,7 +376,15 @@ impl World {
                 if let ToWorker::Lease(task) = &message {
                     self.leases.push((self.now, task.clone()));
                 }
-                self.after(HOP_MS, Due::ToWorker(link, message));
+                let mut ms = HOP_MS;
+                if let ToWorker::LookUp(jobs) = &message {
+                    ms += self.look_up_ms;
+                    (self.on_look_up)(
+                        self.now,
+                        &Vec::from_iter(jobs.iter().map(|it| it.job.clone())),
+                    );
+                }
+                self.after(ms, Due::ToWorker(link, message));
             }
             Action::CloseLink(link) => {
                 if let Some(index) = self.links.remove(&link) {
