@@ -98,7 +98,6 @@ impl Submitter {
         {
             return Ok((change, Future::of(production)));
         }
-        production.map_or(Ok(()), |it| refuse_if_frozen(draft, it))?;
         let read = draft.inputs.iter().zip(inputs).map(|(input, it)| match it.place {
             Place::Production => Some(input.clone()),
             Place::Kept => name.table(input).ok(),
@@ -116,24 +115,29 @@ impl Submitter {
             future.pin.iter_mut().for_each(|it| it.name = table.clone());
             return Ok((change, future));
         }
+        production.map_or(Ok(()), |it| refuse_if_frozen(draft, it))?;
         let (_, future) = self.judge(user, draft, None, inputs).await?;
         let rows = production.map_or(future.rows, |it| it.rows);
         Ok((change, Future { place: Place::Built, rows, ..future }))
     }
 }
 
-/// A staged table is built anew, and so could never take the place of one that has rows from pruned blocks.
+/// A table that is built now could never take the place of one that has rows from pruned blocks.
 fn refuse_if_frozen(draft: &Draft, production: &Standing) -> Result<(), Problem> {
     let mut pruned = production.making.iter().flat_map(|it| &it.pruned);
     let Some((import, from)) = pruned.find(|it| draft.inputs.contains(&it.0)) else {
         return Ok(());
     };
+    let table = &draft.run.into;
     Err(Problem::conflict(format!(
-        "it cannot be staged: `{}` has rows from the blocks of `{import}` before {from}, which have \
-         been pruned, and a new build would lack them",
-        draft.run.into
+        "it cannot be staged: `{table}` has rows from the blocks of `{import}` before {from}, which \
+         have been pruned, and a new build would lack them"
     ))
-    .hint("apply it without `--stage`, which changes the later blocks and keeps those"))
+    .hint(format!(
+        "apply it without `--stage`, which changes the later blocks and keeps those. If its columns \
+         change, first run a function that copies `{table}` into NEW with those columns, and \
+         `rebundle publish NEW --as {table}`"
+    )))
 }
 
 impl Staging<'_> {

@@ -161,6 +161,43 @@ fn a_model_with_frozen_bundles_is_not_staged_and_a_stage_from_before_is_publishe
 }
 
 #[test]
+fn a_stage_from_before_the_pruning_is_applied_again_while_it_keeps_its_frozen_table() {
+    let cluster = logs("", &[0..1000, 1000..2000]);
+    write_model(&cluster, COPY);
+    cluster.ok("apply p");
+    write_model(&cluster, FIX);
+    cluster.ok("apply p --stage pr");
+    cluster.ok("declare logs --keep-from 1000");
+    write_model(&cluster, "select block_number, n + 2 as n from logs");
+    cluster.run("apply p --stage pr").exits(2).says("pruned");
+
+    write_model(&cluster, FIX);
+    cluster.write("p/below.sql", "select block_number, n + 10 as n from t");
+    grow(&cluster, "logs", 2000..3000, PLUS);
+    cluster.ok("apply p --stage pr");
+    cluster.ok("publish --stage pr");
+    assert_rows(&cluster, "t", &[(0..3000, PLUS + 1)]);
+    assert_rows(&cluster, "below", &[(0..3000, PLUS + 11)]);
+}
+
+#[test]
+fn the_hints_lead_a_model_with_frozen_bundles_to_other_columns() {
+    let cluster = logs("", &[0..1000, 1000..2000]);
+    let model = |kind, from| format!("select block_number, n, {kind} as kind from {from}");
+    write_model(&cluster, &model("1", "logs"));
+    cluster.ok("apply p");
+    cluster.ok("declare logs --keep-from 1000");
+    write_model(&cluster, &model("'a'", "logs"));
+    cluster.run("apply p").exits(2).says("`--stage NAME`");
+    cluster.run("apply p --stage pr").exits(2).says("`rebundle publish NEW --as t`");
+    run(&cluster, "next", &model("'a'", "t"), "").exits(0);
+    cluster.ok("publish next --as t");
+    grow(&cluster, "logs", 2000..3000, PLUS);
+    cluster.ok("apply p");
+    assert_rows(&cluster, "t", &[(0..3000, PLUS)]);
+}
+
+#[test]
 fn a_new_import_of_the_history_fixes_frozen_bundles_in_place_or_by_a_publish() {
     for table in ["t", "next"] {
         let cluster = pruned();
