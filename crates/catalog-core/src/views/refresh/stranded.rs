@@ -10,7 +10,7 @@ use super::graph::Node;
 use crate::lineage::applied::Applied;
 use crate::lineage::ends::{Heights, Source, pruned};
 use crate::lineage::pinned::Pinned;
-use crate::lineage::sets::{blocks_before, united};
+use crate::lineage::sets::{blocks_before, onwards, united};
 use crate::lineage::{drift, retracted, stale};
 use crate::state::marks;
 use crate::state::pruned::Pruned;
@@ -144,7 +144,7 @@ impl Assessor<'_> {
         let (changed, name) = (in_tables.union(&in_imports), &highest.name);
         if changed.is_empty() {
             return Ok(stranded(name, unmade.clone(), Reason::Unmade));
-        } else if drift::has_moving_rows(records, &node.table)? {
+        } else if has_moving_rows(records, node, until)? {
             return Ok(stranded(name, changed, Reason::Moved));
         }
         let mut orphaned = BlockSet::default();
@@ -160,4 +160,13 @@ impl Assessor<'_> {
         Ok(stranded(name, orphaned.bundles(), Reason::Retracted)
             .or_else(|| stranded(name, unmade.clone(), Reason::Unmade)))
     }
+}
+
+/// By its bundles from the `first_kept` block on, if it has any. Of frozen ones, an earlier release may have recorded
+/// no proof, and no refresh adds one.
+fn has_moving_rows(records: &dyn Records, node: &Node, first_kept: u64) -> Result<bool> {
+    let all = node.has.bundles();
+    let later = all.intersection(&onwards(first_kept));
+    let judged = if later.is_empty() { all } else { later };
+    drift::has_moving_rows_in(&Pinned::now(records, &node.table), &judged)
 }

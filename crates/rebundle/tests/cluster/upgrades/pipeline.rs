@@ -78,6 +78,20 @@ fn a_total_a_stage_and_a_pruned_import_of_format_8_go_on() {
     assert_eq!(cluster.numbers("below"), rows(0..4000, 3));
 }
 
+#[test]
+fn no_rollback_takes_the_bundles_that_format_8_froze_and_the_import_is_pruned_further() {
+    let cluster = left_by(8);
+    cluster.run("rollback kept").exits(2).says("blocks 0:1000 would be lost");
+    cluster.write("fix.sql", "select block_number, n * 6 as n from pruned");
+    cluster.ok("run fix.sql --into kept --id fix");
+    assert_eq!(cluster.numbers("kept"), [rows(0..1000, 5), rows(1000..3000, 6)].concat());
+    cluster.ok("declare pruned --keep-from 2000");
+    cluster.ok("rollback fix");
+    cluster.ok("import pruned files/logs-3 --append");
+    cluster.ok("refresh kept");
+    assert_eq!(cluster.numbers("kept"), rows(0..4000, 5));
+}
+
 fn as_numbers(column: &str) -> String {
     format!(
         "query --csv 'select count(*) as n from logs where to_uint256({column}) > to_uint256(1)'"

@@ -117,6 +117,27 @@ fn no_import_is_pruned_beneath_rows_that_move() {
     cluster.ok("declare logs --keep-from 1000");
 }
 
+/// Like those that 0.7.0 made and 0.8.0 froze, these bundles have no proof that their rows stay.
+#[test]
+fn frozen_bundles_without_a_proof_block_a_table_only_while_its_later_rows_may_move() {
+    let cluster = logs("", &[0..1000, 1000..2000]);
+    grow(&cluster, "txs", 0..2000, PLUS);
+    run(&cluster, "mid", "select block_number, n from txs", "").exits(0);
+    let join = "select block_number, l.n from logs l join mid using (block_number)";
+    run(&cluster, "t", &format!("{join} where l.n not in (select -n from txs)"), "").exits(0);
+    for line in ["drop t", "declare logs --keep-from 1000", "restore t"] {
+        cluster.ok(line);
+    }
+    run(&cluster, "mid", "select block_number, n + 1 as n from txs", "").exits(0);
+    cluster.run("refresh t").exits(1).says("may have moved in blocks 0:1000");
+
+    run(&cluster, "t", &format!("{join} where l.n in (select n from txs)"), "").exits(0);
+    ["logs", "txs"].iter().for_each(|it| grow(&cluster, it, 2000..3000, PLUS));
+    cluster.ok("refresh t");
+    cluster.ok("declare logs --keep-from 2000");
+    assert_rows(&cluster, "t", &[(0..3000, PLUS)]);
+}
+
 #[test]
 fn a_pruning_takes_no_chain_of_its_import_and_an_append_is_never_all_passed_over() {
     let cluster = Cluster::start("");
