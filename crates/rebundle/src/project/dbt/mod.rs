@@ -41,6 +41,12 @@ pub fn read(path: &Path, dialect: Option<Dialect>) -> Result<Project, Problem> {
         // The manifest is in `target`, in the project's folder.
         root: path.parent().unwrap_or(path).join(".."),
         project_name: metadata.project_name.as_deref(),
+        bare_decimal: match metadata.adapter_type.as_deref() {
+            Some("duckdb") => "decimal(18, 3)",
+            Some("bigquery") => "decimal(38, 9)",
+            Some("postgres") => "decimal(38, 18)",
+            _ => "decimal",
+        },
         relations: Relations::of(&manifest),
         compilation: Compilation { macros, arguments: results.map(|it| it.args) },
         unread_seeds: BTreeMap::new(),
@@ -83,6 +89,8 @@ struct Reader<'a> {
     dialect: Dialect,
     root: PathBuf,
     project_name: Option<&'a str>,
+    /// What its warehouse means by a `decimal` without digits.
+    bare_decimal: &'a str,
     relations: Relations,
     compilation: Compilation<'a>,
     /// By their `schema.table`.
@@ -106,11 +114,14 @@ impl Reader<'_> {
     fn seed(&self, node: &Node) -> Result<(TableName, Seed), Problem> {
         self.relations.refuse_namesakes(&Relation::of(node))?;
         let Config { delimiter, column_types, .. } = &node.config;
-        let (delimiter, types) = (delimiter.as_deref().unwrap_or(","), column_types.clone());
-        Ok((
-            table_of(node)?,
-            Seed::read(&self.file_of(node), delimiter, &types.unwrap_or_default())?,
-        ))
+        let mut types = column_types.clone().unwrap_or_default();
+        for ty in types.values_mut() {
+            if ["decimal", "numeric"].iter().any(|it| ty.trim().eq_ignore_ascii_case(it)) {
+                *ty = self.bare_decimal.into();
+            }
+        }
+        let delimiter = delimiter.as_deref().unwrap_or(",");
+        Ok((table_of(node)?, Seed::read(&self.file_of(node), delimiter, &types)?))
     }
 
     fn run(&self, node: &Node, into: TableName) -> Result<FunctionRun, Problem> {

@@ -6,6 +6,7 @@
 use std::fs;
 
 use rebundle_testkit::{Cluster, Output, copy_folder, numbers};
+use serde_json::{Value, json};
 
 fn shop() -> Cluster {
     let cluster = Cluster::start("");
@@ -117,5 +118,28 @@ fn a_key_is_checked_where_it_must_be_unique_and_a_comment_mends_one_that_cannot_
     for model in ["surrogate", "computed"] {
         apply(&cluster, model).exits(0);
         assert_eq!(cluster.numbers(&format!("dex.{model}")), numbers(0..2, |n| n));
+    }
+}
+
+#[test]
+fn a_seed_takes_the_types_of_its_warehouse() {
+    let cluster = shop();
+    let types = json!({"fee": "numeric", "code": "char(2)", "supply": "ubigint"});
+    let node = json!({
+        "resource_type": "seed", "original_file_path": "seeds/own.csv", "schema": "dex", "alias": "own",
+        "config": {"enabled": true, "materialized": "seed", "column_types": types},
+    });
+    let text = fs::read_to_string(cluster.path("shop/full/manifest.json")).unwrap();
+    let mut manifest: Value = serde_json::from_str(&text).unwrap();
+    manifest["nodes"]["seed.shop.own"] = node;
+    cluster.write("shop/seeds/own.csv", "fee,code,supply\n1.5,07,5\n");
+    for (adapter, row) in [("duckdb", "1.500,07,5"), ("trino", "2,07,5")] {
+        manifest["metadata"]["adapter_type"] = adapter.into();
+        cluster.write("shop/full/manifest.json", manifest.to_string());
+        apply(&cluster, "late").exits(0);
+        assert_eq!(
+            cluster.ok("query --csv 'select * from dex.own'").stdout.lines().last(),
+            Some(row)
+        );
     }
 }

@@ -107,7 +107,7 @@ fn read_columns(file: &Path, delimiter: &str) -> Result<Vec<(String, StringArray
 
 fn typed(texts: &StringArray, declared: Option<&str>) -> Result<ArrayRef, String> {
     let ty = match declared {
-        Some(name) => parse_type(name)
+        Some(name) => parse_type(name, texts)
             .ok_or(format!("is declared `{name}`, which a seed cannot hold here"))?,
         None => inferred(texts),
     };
@@ -140,7 +140,7 @@ fn inferred(texts: &StringArray) -> DataType {
     }
 }
 
-fn parse_type(name: &str) -> Option<DataType> {
+fn parse_type(name: &str, texts: &StringArray) -> Option<DataType> {
     static PARTS: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(r"^(\w+) ?(?:\( ?(\d+) ?(?:, ?(\d+) ?)?\))? ?(.*)$").expect("it is valid")
     });
@@ -148,12 +148,22 @@ fn parse_type(name: &str) -> Option<DataType> {
     let parts = PARTS.captures(&name)?;
     Some(match (&parts[1], &parts[4]) {
         ("varchar" | "text" | "string", "") | ("character", "varying") => DataType::Utf8,
+        // Databases differ in how they pad a shorter value.
+        ("char" | "character", "") => {
+            let length = parts.get(2).map_or(Some(1), |it| it.as_str().parse().ok())?;
+            texts
+                .iter()
+                .flatten()
+                .all(|it| it.chars().count() == length)
+                .then_some(DataType::Utf8)?
+        }
         ("boolean" | "bool", "") => DataType::Boolean,
         ("tinyint", "") => DataType::Int8,
         ("smallint" | "int2", "") => DataType::Int16,
         ("integer" | "int" | "int4", "") => DataType::Int32,
         // An import has no wider type that divides as an integer does.
-        ("bigint" | "long" | "int8" | "int64" | "uint256" | "int256", "") => DataType::Int64,
+        ("bigint" | "long" | "int8" | "int64" | "hugeint" | "uint256" | "int256", "")
+        | ("utinyint" | "usmallint" | "uinteger" | "ubigint" | "uhugeint", "") => DataType::Int64,
         ("real" | "float4", "") => DataType::Float32,
         ("double", "" | "precision") | ("float" | "float8" | "float64", "") => DataType::Float64,
         ("decimal" | "numeric", "") => {
