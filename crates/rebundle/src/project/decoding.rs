@@ -141,20 +141,24 @@ fn frame_in(table: &str) -> String {
 
 /// Joins as `u` the calls that a caller's revert has undone. A trace has an error only in the frame that failed.
 fn undone_calls(traces: &str, signature: &str) -> String {
-    let ([hash, failed_hash, own_hash], [frame, failed_frame, own_frame]) =
-        (["c", "f", "s"].map(hash_in), ["c", "f", "s"].map(frame_in));
+    // Each address is spelt before the join, since one transaction may have millions of pairs.
+    let (hash, frame) = (hash_in("s"), frame_in("s"));
+    let frames = format!(
+        "SELECT s.block_number, {hash} AS hash,
+            {frame} AS frame
+        FROM {traces} s"
+    );
     format!(
         "
 LEFT JOIN (
-    SELECT DISTINCT c.block_number, {hash} AS hash,
-        {frame} AS frame
-    FROM {traces} c
-    JOIN {traces} f ON f.block_number = c.block_number AND {failed_hash} = {hash}
-    WHERE f.error IS NOT NULL AND decode_call({signature}, c.action_input) IS NOT NULL
-      AND starts_with({frame},
-                      {failed_frame})
-) u ON u.block_number = s.block_number AND u.hash = {own_hash}
-    AND u.frame = {own_frame}"
+    SELECT DISTINCT c.block_number, c.hash, c.frame
+    FROM (
+        {frames} WHERE decode_call({signature}, s.action_input) IS NOT NULL
+    ) c JOIN (
+        {frames} WHERE s.error IS NOT NULL
+    ) f ON f.block_number = c.block_number AND f.hash = c.hash AND starts_with(c.frame, f.frame)
+) u ON u.block_number = s.block_number AND u.hash = {hash}
+    AND u.frame = {frame}"
     )
 }
 
