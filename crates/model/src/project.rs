@@ -125,6 +125,9 @@ pub struct Stage {
     /// The `--namespace` of that apply.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub namespace: Option<String>,
+    /// All models of that apply's project. Empty if they are not known.
+    #[serde(default)]
+    pub project: Vec<TableName>,
     /// The place of its last publish or restore since then.
     pub switched: Option<RunSeq>,
     /// While it is published, the end of the retention of the tables that it has replaced.
@@ -192,11 +195,15 @@ pub struct StagePlacing {
 
 impl StagePlacing {
     pub fn admission(&self) -> Admission {
-        let Stage { name, namespace, tables, .. } = &self.stage;
+        let Stage { name, namespace, project, tables, .. } = &self.stage;
         Admission {
             stage: name.clone(),
             tables: tables.iter().map(|it| it.table.clone()).collect(),
-            scope: Scope { namespace: namespace.clone(), unselected: self.unselected.clone() },
+            scope: Scope {
+                namespace: namespace.clone(),
+                project: project.clone(),
+                unselected: self.unselected.clone(),
+            },
         }
     }
 }
@@ -215,7 +222,10 @@ pub struct Admission {
 pub struct Scope {
     /// Its `--namespace`.
     pub namespace: Option<String>,
-    /// The models that its `--select` leaves out.
+    /// All models of its project.
+    #[serde(default)]
+    pub project: Vec<TableName>,
+    /// Those that its `--select` leaves out.
     pub unselected: Vec<TableName>,
 }
 

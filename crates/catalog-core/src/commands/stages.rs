@@ -73,23 +73,34 @@ pub fn admit(records: &dyn Records, admission: &Admission, now: UnixMillis) -> R
 
 /// An apply takes a table out of its stage only if that has no change any more, or has left the project.
 fn refuse_other_scope(stage: &Stage, Admission { tables, scope, .. }: &Admission) -> Result<()> {
-    let Scope { namespace, unselected } = scope;
-    let (staying, unselected) = (BTreeSet::from_iter(tables), BTreeSet::from_iter(unselected));
+    let Scope { namespace, project, unselected } = scope;
+    let [staying, project, unselected] = [tables, project, unselected].map(BTreeSet::from_iter);
+    // A folder's path differs from one checkout to the next, so a project is known by its models.
+    let shared = stage.project.iter().filter(|it| project.contains(it)).count();
+    let is_other_project = 2 * shared < stage.project.len();
     let is_other = |table: &TableName| {
         stage.namespace != *namespace && namespace.as_deref() != Some(table.namespace())
     };
     let leaving = stage.tables.iter().map(|it| &it.table).filter(|it| !staying.contains(it));
-    let lost = leaving.filter(|it| unselected.contains(it) || is_other(it)).collect_vec();
+    let is_lost = |table: &&TableName| {
+        unselected.contains(table)
+            || is_other(table)
+            || is_other_project && !project.contains(table)
+    };
+    let lost = leaving.filter(is_lost).collect_vec();
     let Some(first) = lost.first() else { return Ok(()) };
     let name = &stage.name;
-    let (option, way_on) = match unselected.contains(first) {
-        true => ("--select", "select those too, or leave `--select` out"),
-        false => ("--namespace", "give each namespace a stage of its own"),
+    let (other, way_on) = if unselected.contains(first) {
+        ("with another `--select`", "select those too, or leave `--select` out")
+    } else if is_other(first) {
+        ("with another `--namespace`", "give each namespace a stage of its own")
+    } else {
+        ("of another project", "give each project a stage of its own, or put both in one folder")
     };
     let more = if lost.len() > TABLES_NAMED { " and others" } else { "" };
     let named = lost.iter().take(TABLES_NAMED).map(|it| format!("`{it}`")).join(", ");
     Err(Problem::conflict(format!(
-        "the stage `{name}` has {named}{more}, which an apply with another `{option}` would drop"
+        "the stage `{name}` has {named}{more}, which an apply {other} would drop"
     ))
     .hint(format!("{way_on}. To give them up, first `rebundle drop --stage {name}`")))
 }

@@ -84,9 +84,19 @@ impl Refresh {
             .filter_map(|it| Some((it.table.clone(), it.turn?)));
         let (user, apply) = (self.status.user.clone(), self.status.run.clone());
         let (seq, models, switched, published_until) = (*seq, *places, None, None);
-        let Scope { namespace, unselected } = scope.clone();
-        let stage =
-            Stage { name, user, apply, seq, models, namespace, switched, published_until, tables };
+        let Scope { namespace, project, unselected } = scope.clone();
+        let stage = Stage {
+            name,
+            user,
+            apply,
+            seq,
+            models,
+            namespace,
+            project,
+            switched,
+            published_until,
+            tables,
+        };
         Some(StagePlacing { stage, kept: kept.collect(), unselected })
     }
 

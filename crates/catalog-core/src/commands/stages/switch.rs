@@ -28,7 +28,8 @@ pub fn at_rest(
     let Switch { request, seq, .. } = switch;
     let stage = super::load(records, &request.stage, now)?;
     if stage.state() == request.to {
-        return refuse_if_never_switched(&stage).map(|()| Some(Versions::new()));
+        refuse_if_never_switched(&stage)?;
+        return refuse_if_undone(records, &stage).map(|()| Some(Versions::new()));
     } else if stage.last_command() > *seq || switch.apply != stage.apply {
         return Err(overtaken(&stage.name));
     }
@@ -168,6 +169,28 @@ fn refuse_if_never_switched(Stage { name, switched, .. }: &Stage) -> Result<()> 
         Problem::conflict(format!("the stage `{name}` has not been published"))
             .hint(format!("`rebundle drop --stage {name}` removes it"))
     })
+}
+
+/// A `restore` of one name takes its table out of production, and leaves the stage published. A table that a later
+/// command has replaced or dropped keeps its name.
+fn refuse_if_undone(records: &dyn Records, stage: &Stage) -> Result<()> {
+    let published = stage.tables.iter().filter(|_| stage.state() == StageState::Published);
+    for (name, turn) in published.filter_map(|it| Some((&it.table, it.production?))) {
+        let Some(Table { name: now, retired, .. }) =
+            load::table_with_id(records, turn.table)?.filter(|it| it.name != *name)
+        else {
+            continue;
+        };
+        return Err(Problem::conflict(format!(
+            "the stage `{}` has been published, but since then its `{name}` has become `{now}`",
+            stage.name
+        ))
+        .hint(match retired {
+            None => format!("`rebundle publish {now} --as {name}` puts it back"),
+            Some(_) => "apply the project again, in a new stage".into(),
+        }));
+    }
+    Ok(())
 }
 
 fn changed_by_a_user(stage: &Stage, table: &TableName) -> Problem {

@@ -96,11 +96,16 @@ fn has_lost_rows(
     if import.is_lookup() || import.id != read.id {
         return Ok(true);
     }
-    let missing =
-        records.find(&keys::imported_holes(read.id, read.version))?.unwrap_or_default().missing;
+    let missing_in = |version| {
+        records
+            .find(&keys::imported_holes(read.id, version))
+            .map(|it| it.unwrap_or_default().missing)
+    };
+    let missing = missing_in(read.version)?;
+    let grown = missing.difference(&missing_in(import.version)?).bundles();
     let retracted = Retractions::load(records, read.id)?.changed_after(read.version);
     let is_replaced = records.find(&keys::last_replacement(read.id))? > Some(read.version.0);
-    // The file of a bundle that was partial may just have grown.
+    // The file of a bundle that has gained blocks may have kept its rows, as the newest file of an export does.
     Ok(!retracted.intersection(&BlockSet::from(changed).difference(&missing)).is_empty()
-        || is_replaced && !changed.difference(&missing.bundles()).is_empty())
+        || is_replaced && !changed.difference(&grown).is_empty())
 }

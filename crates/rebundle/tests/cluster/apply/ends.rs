@@ -151,6 +151,47 @@ fn a_stage_may_read_an_input_that_lacks_an_append_to_its_last_bundle() {
     assert_eq!(cluster.numbers("pr.b"), Vec::from_iter((0..1500).map(|it| (it, it * 3))));
 }
 
+/// `a` is made from blocks 0:1500. Then the file of the last 500 is replaced by one up to this `end`, which adds `more`.
+fn behind_its_last_file(end: u64, more: u64) -> Cluster {
+    let cluster = Cluster::start("");
+    std::fs::create_dir(cluster.path("export")).unwrap();
+    let write = |start: u64, end: u64, more: u64| {
+        let rows =
+            format!("select value as block_number, value + {more} as n from range({start}, {end})");
+        cluster.ok(&format!("query '{rows}' --out export/x__{start}_to_{}.parquet", end - 1));
+    };
+    write(0, 1000, 0);
+    write(1000, 1500, 0);
+    cluster.ok("import numbers export");
+    model(&cluster, "a.sql", A);
+    apply(&cluster, "");
+    std::fs::remove_file(cluster.path("export/x__1000_to_1499.parquet")).unwrap();
+    write(1000, end, more);
+    cluster.ok(&format!("import numbers export {}", if more > 0 { "--replace" } else { "" }));
+    model(&cluster, "b.sql", SUM);
+    cluster
+}
+
+#[test]
+fn a_partial_bundles_file_may_grow_beside_a_stage_but_not_be_replaced() {
+    let cluster = behind_its_last_file(1700, 0);
+    apply(&cluster, "--stage pr");
+    assert_eq!(cluster.numbers("pr.b").last(), Some(&(1499, 1499 * 3)));
+
+    let cluster = behind_its_last_file(1500, 1);
+    cluster.run("apply p --stage pr").exits(1).says("two versions of `numbers`");
+    cluster.ok("refresh a");
+    apply(&cluster, "--stage pr");
+    assert_eq!(cluster.numbers("pr.b").last(), Some(&(1499, 1500 * 3)));
+}
+
+#[test]
+fn known_issue_a_stage_mixes_two_versions_of_a_partial_bundle_that_has_also_grown() {
+    let cluster = behind_its_last_file(1700, 1);
+    apply(&cluster, "--stage pr");
+    assert_eq!(cluster.numbers("pr.b").last(), Some(&(1499, 1499 * 2 + 1500)));
+}
+
 #[test]
 fn known_issue_a_stage_fails_while_an_input_that_it_reads_whole_lacks_an_append() {
     let cluster = Cluster::start("");

@@ -98,3 +98,21 @@ fn another_namespace_drops_nothing() {
     cluster.ok("publish --stage pr");
     assert_eq!(cluster.numbers("eth.a"), numbers(0..2, |n| n * 2));
 }
+
+#[test]
+fn another_folder_drops_nothing_but_another_checkout_may() {
+    let cluster = with_a_stage();
+    model(&cluster, "b.sql", B);
+    apply(&cluster, "--stage ada");
+    for (folder, file) in [("other", "side"), ("checkout", "a")] {
+        std::fs::create_dir(cluster.path(folder)).unwrap();
+        cluster.write(&format!("{folder}/{file}.sql"), A);
+    }
+    cluster.run("apply other --stage ada").exits(2).says("has `a`, `b`").says("another project");
+    cluster.ok("apply other --stage side");
+    assert_eq!(cluster.numbers("ada.b"), numbers(0..3, |n| n * 2 + 1));
+    cluster.ok("apply checkout --stage ada");
+    cluster.ok("publish --stage ada");
+    assert_eq!(cluster.numbers("a"), numbers(0..3, |n| n * 2));
+    cluster.run("table b").exits(2);
+}

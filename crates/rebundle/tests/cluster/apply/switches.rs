@@ -136,3 +136,17 @@ fn no_run_has_the_name_of_its_tables_stage_tag() {
     has(&cluster, 3);
     cluster.ok("run f.sql --into other --id pr");
 }
+
+#[test]
+fn a_publish_that_was_undone_by_name_is_not_reported_again() {
+    let cluster = staged();
+    cluster.ok("publish --stage pr");
+    cluster.ok("restore a");
+    cluster.run("publish --stage pr").exits(2).says("`rebundle publish pr.a --as a`");
+    has(&cluster, 2);
+    cluster.ok("publish pr.a --as a");
+    cluster.ok("publish --stage pr");
+    has(&cluster, 3);
+    cluster.ok("restore --stage pr");
+    has(&cluster, 2);
+}

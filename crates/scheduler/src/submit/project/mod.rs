@@ -254,7 +254,7 @@ impl Submitter {
         faults.refuse()?;
         let mut scope = Scope::default();
         if let Some(stage) = request.stage.clone() {
-            scope = Scope { namespace: request.namespace.clone(), unselected };
+            scope = Scope { namespace: request.namespace.clone(), project: all, unselected };
             let staged = models.iter().filter(|it| it.place != Place::Production);
             let tables = staged.map(|it| it.draft.run.into.clone()).collect();
             let admission = Admission { stage, tables, scope: scope.clone() };
