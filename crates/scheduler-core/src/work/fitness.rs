@@ -65,6 +65,8 @@ impl Scheduler {
         let run = self.runs.get_mut(&job.run).expect("it held a lease");
         run.record.fitness.avoided.retain(|_, (_, until)| now < *until);
         run.record.fitness.avoided.insert(job.bundle, (worker, until));
+        // It did run the function. Tasks that gave way to this one must not make its rests grow.
+        run.record.fitness.unfit.entry(worker).and_modify(|(times, _)| *times = 1);
         self.wake_at(until);
     }
 

@@ -1,3 +1,5 @@
+use std::cell::Cell;
+
 use rebundle_model::BundleId;
 use rebundle_model::api::runs::{RunState, WaitingFor};
 use rebundle_model::worker_link::{Ending, Failure, Report, ToScheduler};
@@ -71,6 +73,19 @@ fn one_bad_worker_fails_no_bundle_whether_or_not_it_knows_the_fault_as_its_own()
         world.submit(Ask::new("fix"));
         world.finish("fix");
     }
+}
+
+#[test]
+fn a_function_that_fills_the_disk_fails_without_long_rests_for_the_tasks_that_give_way() {
+    let (mut world, ends) = (World::new(Config::default(), 1, 4, vec![100; 8]), Cell::new(0));
+    world.functions.fate = Box::new(move |_, _| {
+        ends.set(ends.get() + 1);
+        if ends.get() % 4 == 0 { failure("half of the room") } else { unfit() }
+    });
+    world.submit(Ask::new("fix"));
+    world.pass(120_000);
+    let status = world.status("fix");
+    assert_eq!((status.state, status.counts.failed), (RunState::Failed, 8));
 }
 
 #[test]
