@@ -51,31 +51,36 @@ def flags(options: Mapping[str, object]) -> Iterator[str]:
 
 def spell_all(name: str, given: object) -> list[str]:
     if isinstance(given, Mapping):
-        return [f"{key}=" + spell(f"{name}[{key!r}]", value) for key, value in given.items()]
-    if not isinstance(given, Sequence) or isinstance(given, str | range | Binary):
-        return [spell(name, given)]
-    if not given and name in ALL_IF_ABSENT:
+        values = [f"{key}=" + as_text(f"{name}[{key!r}]", value) for key, value in given.items()]
+    elif isinstance(given, Sequence) and not isinstance(given, str | range | Binary):
+        values = [spell(name, value) for value in given]
+    else:
+        values = [spell(name, given)]
+    if not values and name in ALL_IF_ABSENT:
         raise Refused(f"`{name}` is empty; leave it out to mean all {ALL_IF_ABSENT[name]}")
-    return [spell(name, value) for value in given]
+    return values
 
 
 def spell(name: str, value: object) -> str:
-    """Refuses what `str` would only describe, such as `None` or a list."""
+    """As the command's flags take it."""
     match value:
-        case bytes() | bytearray() | memoryview():
-            raise Refused(f"`{name}` is bytes; give it as text, such as `'0x' + value.hex()`")
-        case range(step=1):
-            return f"{value.start}:{value.stop}"
+        case range():
+            return f"{value.start}:{value.stop}" if value.step == 1 else str(value)
         case timedelta():
             return f"{value // timedelta(milliseconds=1)}ms"
         case os.PathLike():
             return os.fsdecode(value)
-        case str() | range():
-            return str(value)
-        case None | Iterable():
-            raise Refused(f"`{name}` must be one text or number, not {value!r:.80}")
         case _:
-            return str(value)
+            return as_text(name, value)
+
+
+def as_text(name: str, value: object) -> str:
+    """Refuses what `str` would only describe, such as `None` or a list."""
+    if isinstance(value, Binary):
+        raise Refused(f"`{name}` is bytes; give it as text, such as `'0x' + value.hex()`")
+    if value is None or (isinstance(value, Iterable) and not isinstance(value, str)):
+        raise Refused(f"`{name}` must be one text or number, not {value!r:.80}")
+    return str(value)
 
 
 def exit_code(child: "subprocess.Popen[str]") -> int | None:

@@ -94,6 +94,7 @@ assert run['counts'].keys() == rebundle.Counts.__required_keys__
 airflow = 'scheduled__2027-01-05T00:00:00+00:00'
 assert cluster.run('-my f.sql', 'u', id=airflow, resume_failed=True) == cluster.wait(airflow)
 raises(rebundle.Refused, 'is empty', cluster.run, '-my f.sql', 't', blocks=[])
+raises(rebundle.Refused, 'is empty', cluster.run, '-my f.sql', 't', blocks={})
 raises(rebundle.Refused, 'not a block range', cluster.run, '-my f.sql', 't', blocks=range(0, 3000, 2))
 
 got = cluster.query('''-- a comment
@@ -267,8 +268,10 @@ assert cluster.apply('p', select=['a'], param={'by': 1})['tables'][0]['bundles']
 raises(rebundle.Refused, 'a.sql', cluster.apply, 'p')
 raises(rebundle.Refused, 'is empty', cluster.apply, 'p', select=[], param={'by': 3})
 raises(rebundle.Refused, 'is empty', cluster.decode, 'x.json', out='p', address=())
+from datetime import timedelta
+assert list(rebundle.command.flags({'param': {'by': timedelta(hours=1)}})) == ['--param=by=1:00:00']
 raises(rebundle.Refused, 'is bytes', cluster.apply, 'p', param={'by': b'3'})
-for value in None, [3], {3}:
+for value in None, [3], {3}, range(3):
     raises(rebundle.Refused, 'one text or number', cluster.apply, 'p', param={'by': value})
 open('p/b.sql', 'w').write('-- rebundle: --check \"n < 0\"\\nselect * from a')
 failure = raises(rebundle.ApplyFailed, 'b.sql', cluster.apply, 'p', param={'by': 1})
