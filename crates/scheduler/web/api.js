@@ -16,12 +16,13 @@ export class Problem extends Error {
   }
 }
 
-async function request(method, path, authorization, query = "", patience = PATIENCE_MILLIS) {
+async function request(method, path, authorization, query = "", patience = PATIENCE_MILLIS, unwanted) {
   const url = `/api/v1/${path.map(encodeURIComponent).join("/")}${query}`;
   const headers = { authorization };
   // A late copy of a request that was refused then gets the same answer.
   if (method === "POST") headers["idempotency-key"] = crypto.getRandomValues(new BigUint64Array(2)).join("-");
-  const signal = AbortSignal.timeout(patience);
+  const late = AbortSignal.timeout(patience);
+  const signal = unwanted ? AbortSignal.any([late, unwanted]) : late;
   let response, body;
   try {
     // A sign-out must go through even if its tab is closed at once.
@@ -42,7 +43,7 @@ export const hasSession = () => localStorage.getItem(SESSION) != null;
 
 export const get = (...path) => request("GET", path, session());
 
-export const getCostly = (...path) => request("GET", path, session(), "", COSTLY_MILLIS);
+export const getCostly = (path, unwanted) => request("GET", path, session(), "", COSTLY_MILLIS, unwanted);
 
 // For what a view can do without. Undefined if there is no answer soon.
 export const aside = (path, query) => request("GET", path, session(), query, ASIDE_MILLIS).catch(() => undefined);

@@ -13,7 +13,13 @@ const LONGEST_PAUSE_MILLIS = 30_000;
 const WAIT_MILLIS = 500;
 
 const kept = new Map();
-addEventListener("hashchange", () => kept.clear());
+// A browser has only six connections to a scheduler, so a view that is left gives its own back.
+let view = new AbortController();
+addEventListener("hashchange", () => {
+  kept.clear();
+  view.abort();
+  view = new AbortController();
+});
 
 // Undefined while there is no answer.
 async function costly(...path) {
@@ -27,7 +33,7 @@ async function costly(...path) {
     const took = performance.now() - now;
     Object.assign(entry, { answer, until: now + (answer ? took * KEPT_TIMES : took + Math.min(took, LONGEST_PAUSE_MILLIS)) });
   };
-  await Promise.race([getCostly(...path).then(keep, () => keep()), new Promise((resolve) => setTimeout(resolve, WAIT_MILLIS))]);
+  await Promise.race([getCostly(path, view.signal).then(keep, () => keep()), new Promise((resolve) => setTimeout(resolve, WAIT_MILLIS))]);
   return entry.answer;
 }
 

@@ -116,3 +116,19 @@ fn a_browser_names_types_blocks_and_refreshes_as_the_commands_do_and_fits_a_phon
         Some(browser.evaluate(widest)).filter(|it| it.as_f64() <= Some(390.0)).ok_or(())
     });
 }
+
+/// Six that still waited would take all of the browser's connections.
+#[test]
+fn a_view_that_is_left_gives_up_its_slow_questions() {
+    let (_cluster, browser) = with_two_levels();
+    browser.evaluate(
+        "void (window.slow = [], window.send = fetch, window.fetch = (url, options) => \
+         url.endsWith('/a/stale') ? new Promise(() => slow.push(options.signal)) : send(url, options))",
+    );
+    browser.click("a[href='#/tables/a']");
+    browser.until("slow.length > 0");
+    browser.click("a[href='#/tables/b']");
+    browser.until("slow.every(it => it.reason?.name == 'AbortError')");
+    browser.until("document.querySelector('h1').innerText == 'b'");
+    until_it_has(&browser, ".title", "fresh");
+}
