@@ -105,3 +105,21 @@ fn a_switch_whose_model_fails_prints_its_status() {
     let status: ApplyStatus = cluster.run("publish --stage pr --json").exits(1).json();
     assert_eq!(status.tables[0].state, ModelState::Failed);
 }
+
+/// Both repeats should exit 1.
+#[test]
+fn known_issue_the_repeat_of_an_apply_that_needed_no_run_misses_an_undo() {
+    let cluster = three_levels("");
+    apply(&cluster, "");
+    model(&cluster, "a.sql", &A.replace('2', "3"));
+    apply(&cluster, "--stage pr");
+    cluster.ok("apply p --stage pr --id staged");
+    cluster.ok("drop --stage pr");
+    cluster.ok("apply p --stage pr --id staged");
+
+    let fix: ApplyStatus = cluster.json("apply p");
+    cluster.ok("apply p --id idle");
+    cluster.ok(&format!("rollback {}", fix.tables[0].runs[0]));
+    cluster.ok("apply p --id idle");
+    assert_eq!(cluster.numbers("a"), numbers(0..3, |n| n * 2));
+}
