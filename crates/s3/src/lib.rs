@@ -56,7 +56,7 @@ pub use self::missing::{WITNESS, get, is_listed};
 pub use self::place::Place;
 pub use self::presigned::{Answer, Presigned};
 pub use self::race::Racer;
-pub use self::read::read_range;
+pub use self::read::{locate, read_range};
 pub use self::signed_urls::{ACCEPTS_SIGNED_URL, READ_CONDITIONS};
 pub use self::throttle::throttled_requests;
 

@@ -31,6 +31,12 @@ pub async fn read_range(
     }
 }
 
+/// The key and ETag that such a version has now.
+pub async fn locate(store: &dyn ObjectStore, path: &Path, version: &str) -> Result<(Path, String)> {
+    read_range(store, path, version, 0..1).await?;
+    Ok(versions::known(path, version))
+}
+
 /// The client itself resumes a read only within its time for retries. Here every request that
 /// brought some bytes earns another.
 async fn read_resuming(

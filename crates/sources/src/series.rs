@@ -22,7 +22,9 @@ pub struct Label {
     pub has_round_end: bool,
     /// Other files of its series may have rows of its blocks.
     pub is_part: bool,
-    /// It is a part, or in a partition.
+    /// It is a part, or its name is a shard's.
+    pub is_shard: bool,
+    /// It is a shard, or in a partition.
     pub is_share: bool,
 }
 
@@ -69,12 +71,14 @@ impl Layout {
         series.extend(named.and_then(|it| Some(it.rest.split_once("__")?.1)));
         let name = path.rsplit('/').next().unwrap_or(path);
         let is_part = names::parse(&PARTITION.replace_all(path, "_")).is_some_and(|it| it.is_part);
+        let is_shard = is_part || exports::is_a_share(name);
         Label {
             series: Series(series.into_iter().map(Into::into).collect()),
             blocks,
             has_round_end: named.is_some_and(|it| it.has_round_end && Some(it.blocks) == blocks),
             is_part,
-            is_share: is_part || is_in_a_share || exports::is_a_share(name),
+            is_shard,
+            is_share: is_shard || is_in_a_share,
         }
     }
 

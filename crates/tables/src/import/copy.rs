@@ -18,7 +18,7 @@ use rebundle_sources::draft::{Found, inspect};
 use rebundle_sources::{File, Survey, blocks, names};
 
 use crate::query::properties_of_copy;
-use crate::stores::Content;
+use crate::stores::{Content, store_problem};
 
 /// A local file with its rows of these blocks, whose name claims no others.
 pub async fn copy_blocks(
@@ -34,8 +34,10 @@ pub async fn copy_blocks(
     };
     let column = blocks::column(columns, block_column);
     blocks::scan(file.input.clone(), column, block_column, None, choose).await?;
-    let (place, projection) =
-        ((&*listed.key, Some(&*listed.etag)), listed.origin.projection.clone());
+    let path = Path::parse(&listed.key)?;
+    let (path, etag) =
+        rebundle_s3::locate(&**store, &path, &listed.etag).await.map_err(store_problem)?;
+    let (place, projection) = ((path.as_ref(), Some(&*etag)), listed.origin.projection.clone());
     let copy = copy_rows(store, place, projection, kept.into(), folder).await?;
     let name = match names::parse(&file.name).filter(|it| it.blocks.overlaps(wanted)) {
         Some(named) => named.within(wanted, &file.name),

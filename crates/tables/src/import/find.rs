@@ -83,6 +83,14 @@ pub async fn all_there(
     Ok(found)
 }
 
+/// Whether [`all_there`] gives a Parquet file of that name in the store, as long as it is there.
+pub fn would_list(ImportOptions { location, only, .. }: &ImportOptions, name: &str) -> bool {
+    let rest = name.strip_prefix(location.trim_end_matches('/'));
+    let relative = rest.and_then(|it| if it.is_empty() { rest } else { it.strip_prefix('/') });
+    let wanted = Wanted::new(only.as_deref(), false).ok();
+    relative.zip(wanted).is_some_and(|(it, wanted)| wanted.judge(it) != Naming::PassedOver)
+}
+
 fn refuse_own_uploads(
     access: &dyn Buckets,
     table: &TableName,

@@ -72,7 +72,7 @@ pub async fn refuse(files: &[Found], only: Option<&str>) -> anyhow::Result<()> {
         folders.into_iter().into_group_map_by(|it| upwards(it).find(|it| !is_partition(it)));
     let mut suspects = BTreeSet::new();
     for (root, folders) in by_root {
-        suspects.extend(may_have_a_log(&**store, &root.unwrap_or_default(), folders).await?);
+        suspects.extend(may_have_a_log(&**store, &root.unwrap_or_default(), folders).await);
     }
     let is_appended_to = only == Some(EVERY_FILE);
     let judge = |(folder, format): (String, Format)| {
@@ -92,25 +92,21 @@ async fn may_have_a_log(
     store: &dyn ObjectStore,
     root: &Path,
     folders: Vec<Path>,
-) -> Result<BTreeSet<(String, Format)>, Problem> {
+) -> BTreeSet<(String, Format)> {
     let all = BTreeSet::from_iter(iproduct!(folders.iter().map(Path::to_string), Format::ALL));
     if folders.len() <= MAX_FOLDERS_ASKED {
-        return Ok(all);
+        return all;
     }
     let (mut found, mut entries) = (BTreeSet::new(), rebundle_s3::list(store, root));
     while let Some(entry) = entries.next().await {
-        let path = match entry.map_err(store_problem) {
-            Ok(entry) => entry.location,
-            // Such as a hidden link to nothing, or a prefix that may not be listed.
-            Err(problem) if problem.kind == rebundle_model::ProblemKind::Invalid => return Ok(all),
-            Err(problem) => return Err(problem),
-        };
+        // A hidden link may lead round in a circle, or a folder be unreadable. An outage shows again.
+        let Ok(ObjectMeta { location: path, .. }) = entry else { return all };
         for (log, format) in iproduct!(upwards(&path), Format::ALL) {
             let table = log.parent().filter(|_| log.filename() == Some(format.log()));
             found.extend(table.map(|it| (it.to_string(), format)).filter(|it| all.contains(it)));
         }
     }
-    Ok(found)
+    found
 }
 
 async fn judge(

@@ -78,3 +78,13 @@ fn a_checkpoint_or_a_rollback_shows_that_a_table_was_not_only_appended_to() {
         import("iceberg").exits(code);
     }
 }
+
+#[test]
+fn a_hidden_folder_that_cannot_be_walked_is_no_outage() {
+    let cluster = Cluster::start("--workers 1 --slots 1");
+    for n in 0..20 {
+        write(&cluster, &format!("many/part={n}/x"), n * 1000..n * 1000 + 1000);
+    }
+    std::os::unix::fs::symlink(".", cluster.path("many/_latest")).unwrap();
+    cluster.ok("import many many");
+}

@@ -143,6 +143,21 @@ impl Extract {
             || start < end && [self, other].iter().all(|it| it.read.blocks.contains_key(&start))
     }
 
+    /// Whether it has no rows of one of its blocks `before` that one, though `others` of its series have, and none
+    /// are shards. That is no proof of a fork, but they may be orphans.
+    pub fn lacks_rows_of(&self, others: &[Self], before: u64) -> bool {
+        let alike = others.iter().filter(|it| it.label.series == self.label.series);
+        let alike = alike.sorted_by_key(|it| it.span).collect_vec();
+        let are_shards = alike.iter().chain([&self]).any(|it| it.label.is_shard)
+            || alike.iter().tuple_windows().any(|(a, b)| a.overlaps(b));
+        let end = before.min(self.reach());
+        let mut theirs = alike.iter().flat_map(|it| {
+            let own = it.hashes_from(self.span.start).map(|it| it.0).take_while(|it| *it < end);
+            own.filter(|block| !it.unsure.contains(*block))
+        });
+        !are_shards && theirs.any(|it| !self.read.blocks.contains_key(&it))
+    }
+
     /// Whether one has rows of a block that the other lacks, though they share a later hash.
     pub fn has_other_rows_than(&self, other: &Self) -> bool {
         let start = self.span.start.max(other.span.start);

@@ -130,9 +130,10 @@ impl Follower {
 
     /// See [`Source::lost`].
     fn lost(&self) -> BlockSet {
-        let (end, location) = (self.end(), &self.options.location);
-        let is_lost =
-            |name: String| name.starts_with(location) && !self.folder.files.contains_key(&name);
+        let end = self.end();
+        let is_lost = |name: String| {
+            !self.folder.files.contains_key(&name) && find::would_list(&self.options, &name)
+        };
         let listed = self.source.iter().flat_map(|it| &it.import.listing.files);
         let last = listed.filter(|it| it.blocks.end + FILES_KEPT_FOR > end);
         // A copy of some of its rows is named for the folder too.

@@ -7,6 +7,7 @@ use std::fmt;
 use itertools::Itertools;
 use rebundle_model::{BlockRange, BundleId};
 
+use super::LONGEST_REORG;
 use super::extract::{Extract, doubt_last_blocks};
 use super::folder::Standing;
 use super::gaps::Gaps;
@@ -167,7 +168,7 @@ impl Choice<'_> {
             self.next.remarks.push(Remark::Unrefuted { file: file.name.clone(), from });
         }
         let mut new = replay.files.iter().filter(|it| self.is_new(it, replay)).collect_vec();
-        new.retain(|it| it.extract.span.start < self.wait_from && !self.is_too_late(&it.extract));
+        new.retain(|it| it.extract.span.start < self.wait_from && !self.is_too_late(it, replay));
         new.sort_by_key(|it| (it.extract.span.start, Reverse(it.extract.current().end)));
         let mut files = new.iter().map(|it| &it.extract).collect_vec();
         let gaps = Gaps { replay, source };
@@ -199,7 +200,10 @@ impl Choice<'_> {
             let seam = seams.into_iter().find(|it| start < *it && *it < end);
             let lacking = source.first_lacking(&first.extract).into_iter().chain(seam);
             for from in [lacking.fold(source.end, u64::min), start.min(source.end)] {
-                self.replace_from(replay, from.max(source.keep_from), Some(&first.extract));
+                let from = from.max(source.keep_from);
+                if !first.extract.lacks_rows_of(&source.files, from) {
+                    self.replace_from(replay, from, Some(&first.extract));
+                }
             }
         }
     }
@@ -211,9 +215,15 @@ impl Choice<'_> {
         !is_futile && (may_have_more || self.source.first_lacking(extract).is_some())
     }
 
-    /// Before the horizon, the files that would show this one to be an orphan may be forgotten.
-    fn is_too_late(&mut self, file: &Extract) -> bool {
+    /// Before the horizon, the files that would show this one to be an orphan may be forgotten. It is none if the
+    /// chain was over a reorg's length ahead when it was written.
+    fn is_too_late(&mut self, File { extract: file, written, .. }: &File, replay: &Replay) -> bool {
         let source = self.source;
+        let was_ahead = |it: &File| {
+            it.is_taken
+                && it.written.is_some_and(|it| Some(it) < *written)
+                && file.span.end + LONGEST_REORG <= it.extract.current().end
+        };
         let beside = source.files.iter().filter(|it| it.span.overlaps(file.span)).collect_vec();
         let is_a_partition = file.claimed.is_some()
             && !beside.is_empty()
@@ -221,7 +231,8 @@ impl Choice<'_> {
         let is_late = file.span.end <= source.horizon()
             && !is_a_partition
             && file.current_hashes().any(|it| source.covered.contains(it.0))
-            && !file.current_hashes().any(|it| source.has(it));
+            && !file.current_hashes().any(|it| source.has(it))
+            && !replay.files.iter().any(was_ahead);
         self.next.remarks.extend(is_late.then(|| Remark::TooLate { file: file.name.clone() }));
         is_late
     }

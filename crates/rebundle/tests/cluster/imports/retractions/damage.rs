@@ -1,5 +1,6 @@
 //! An import takes no rows of a file that is damaged, or has changed since it was read.
 
+use object_store::ObjectStoreExt;
 use rebundle_model::Problem;
 use rebundle_model::api::tables::Import;
 use rebundle_model::connection::StoreAccess;
@@ -29,6 +30,24 @@ fn a_damaged_file_is_not_copied_whatever_the_options() {
     write(&cluster, "fork/logs.parquet", &chain, false);
     cluster.ok("import logs fork --from-block 0");
     assert_eq!(cluster.numbers("logs"), chain);
+}
+
+#[test]
+fn an_upload_that_was_restored_under_another_etag_is_copied() {
+    let cluster = Cluster::start("");
+    write(&cluster, "logs/logs.parquet", &rows(0..10, 1, 0), true);
+    cluster.ok("import logs logs");
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let file = cluster.objects("uploads/default/logs").remove(0).into();
+    cluster.block_on(async {
+        let bytes = store.get(&file).await.unwrap().bytes().await.unwrap();
+        let mut upload = store.put_multipart(&file).await.unwrap();
+        upload.put_part(bytes.into()).await.unwrap();
+        upload.complete().await.unwrap();
+    });
+    write(&cluster, "fork/logs.parquet", &rows(8..12, 1, 1), true);
+    cluster.ok("import logs fork --from-block 8");
+    assert_eq!(cluster.numbers("logs"), [rows(0..8, 1, 0), rows(8..12, 1, 1)].concat());
 }
 
 struct Store(StoreAccess);

@@ -293,6 +293,82 @@ fn a_follower_refreshes_while_it_still_has_files_to_import() {
 }
 
 #[test]
+fn a_file_that_repeats_a_block_but_lacks_a_later_one_is_not_appended_past_that() {
+    let cluster = Cluster::start("");
+    let mut folder = Folder::new(&cluster, "logs", false);
+    folder.export("a.parquet", &logs([10, 21, 22], 0, 0));
+    cluster.ok("import logs logs");
+    folder.export("b.parquet", &[logs([21], 0, 0), logs([24, 26], 1, 0)].concat());
+    follow(&cluster, &folder).finish().exits(2).says("`--from-block 22`");
+    cluster.ok("import logs logs/b.parquet --from-block 22");
+    folder.export("c.parquet", &logs([26, 30], 1, 0));
+    let chain = [logs([10, 21], 0, 0), logs([24, 26, 30], 1, 0)];
+    until_it_has(&cluster, &mut follow(&cluster, &folder), "logs", &chain);
+}
+
+#[test]
+fn nor_is_a_partitions_file_appended_past_a_block_that_it_lacks() {
+    let cluster = Cluster::start("");
+    let mut folder = Folder::new(&cluster, "logs", false);
+    folder.export("contract=a/monday.parquet", &logs([10, 21, 22], 0, 0));
+    folder.export("contract=b/monday.parquet", &logs([10, 15], 0, 1));
+    cluster.ok("import logs logs");
+    let before = cluster.numbers("logs");
+    folder.export("contract=a/tuesday.parquet", &[logs([21], 0, 0), logs([24], 1, 0)].concat());
+    follow(&cluster, &folder).until_it_says("Waiting for more files");
+    assert_eq!(cluster.numbers("logs"), before);
+}
+
+#[test]
+fn a_file_far_back_is_imported_if_the_chain_was_far_ahead_when_it_was_written() {
+    let cluster = Cluster::start("");
+    let mut folder = Folder::new(&cluster, "logs", false);
+    let every = |blocks: std::ops::Range<i64>, lane| logs(blocks.step_by(50), 0, lane);
+    let chain = [every(0..2000, 0), every(2000..4000, 0), every(7..2000, 1)];
+    folder.export("contract=a/monday.parquet", &chain[0]);
+    folder.export("contract=a/tuesday.parquet", &chain[1]);
+    cluster.ok("import logs logs");
+    folder.export("contract=b/monday.parquet", &chain[2]);
+    let mut follower = follow(&cluster, &folder);
+    until_it_has(&cluster, &mut follower, "logs", &chain);
+    folder.second = 0;
+    folder.export("contract=a/orphan.parquet", &logs([1990], 1, 0));
+    follower.until_it_says("orphan.parquet, which ends over 1000 blocks back");
+    assert_eq!(cluster.numbers("logs"), rows(&chain.concat()));
+}
+
+#[test]
+fn the_sources_files_that_a_follower_does_not_list_are_not_taken_for_deleted() {
+    for (earlier, live, location) in
+        [("logs_old", "logs", "logs"), ("logs/old", "logs/live", "logs --only 'live/*'")]
+    {
+        let cluster = Cluster::start("");
+        let [mut earlier, mut live] = [earlier, live].map(|it| Folder::new(&cluster, it, true));
+        export_dense(&mut earlier, [0]);
+        export_dense(&mut live, [100]);
+        cluster.ok(&format!("import logs {}", earlier.location()));
+        cluster.ok(&format!("import logs {} --append", live.location()));
+        live.export(&named(190..210), &[logs(190..195, 0, 0), logs(195..210, 1, 0)].concat());
+        let bucket = cluster.connection().store.bucket;
+        let mut follower =
+            cluster.spawn(&format!("import logs s3://{bucket}/{location} --follow --every 50ms"));
+        until_it_has(&cluster, &mut follower, "logs", &[logs(0..195, 0, 0), logs(195..210, 1, 0)]);
+    }
+}
+
+#[test]
+fn known_issue_a_follower_drops_a_new_columns_values_in_the_blocks_that_a_file_repeats() {
+    let cluster = Cluster::start("");
+    let mut folder = Folder::new(&cluster, "logs", false);
+    export_dense(&mut folder, [0]);
+    cluster.ok("import logs logs");
+    let values = Arc::new(Int64Array::from(vec![5; 150])) as ArrayRef;
+    folder.write(&named(50..200), &batch(&logs(50..200, 0, 0), vec![("v", values)]));
+    until_it_has(&cluster, &mut follow(&cluster, &folder), "logs", &[logs(0..200, 0, 0)]);
+    assert!(cluster.ok("query --csv 'select count(v) from logs'").stdout.ends_with("\n100\n"));
+}
+
+#[test]
 fn an_orphan_that_begins_with_a_quiet_last_block_makes_no_gap_of_it() {
     let cluster = Cluster::start("");
     let mut folder = Folder::new(&cluster, "logs", false);
