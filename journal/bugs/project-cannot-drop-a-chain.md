@@ -10,4 +10,4 @@
 
 **Test:** `a_model_drops_a_chain_by_the_run_that_its_refusal_names`.
 
-**Cost:** None. The hint names the file within its project, and leaves the header's options for the user to add.
+**Cost:** None. The hint leaves the header's options for the user to add.

@@ -1,6 +1,6 @@
 //! `apply`, and how an apply is shown. It is followed and cancelled as a refresh is.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -85,6 +85,7 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
         diff: args.diff,
         ..request
     };
+    let located = |error| with_paths(error, &args.path, &request);
     let client = global.client()?;
     if args.dry_run || request.stage.is_some() {
         seeds
@@ -95,7 +96,8 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
         import_seeds(&client, seeds).await?;
     }
     if args.dry_run {
-        let found = waiting::on_submit(&client, client.dry_apply(&request)).await?;
+        let found =
+            waiting::on_submit(&client, client.dry_apply(&request)).await.map_err(located)?;
         return global.show(&found, describe_dry_run);
     }
     let id = args.id.unwrap_or_else(|| new_id("apply"));
@@ -110,7 +112,7 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
         _ => Exit::asking(error, &format!("rebundle status {id}")),
     };
     let status = tokio::select! {
-        status = waiting::on_submit(&client, client.apply(&id, &request)) => status.map_err(failed)?,
+        status = waiting::on_submit(&client, client.apply(&id, &request)) => status.map_err(located).map_err(failed)?,
         _ = ctrl_c.recv() => {
             let message = format!("Interrupted. Apply {id} may or may not have been accepted.");
             return Err(Exit::new(Code::Interrupted, message, &settle).into());
@@ -130,6 +132,26 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
     }
     let status = client.refresh_status(&id, 0).await.map_err(failed)?;
     refresh::to_the_end(global, client, status, &args.follow, ctrl_c).await
+}
+
+/// The cluster knows a model's file only within its `folder`, but a command that a refusal offers must work anywhere.
+fn with_paths(
+    mut error: rebundle_client::Error,
+    folder: &Path,
+    request: &ApplyRequest,
+) -> rebundle_client::Error {
+    let command = |file: &str| format!("`rebundle run {file} --into ");
+    if let rebundle_client::Error::Refused(Problem { message, .. }) = &mut error
+        && folder.is_dir()
+        && let Ok(folder) = std::path::absolute(folder)
+    {
+        for model in &request.models {
+            if let Ok(path) = shlex::try_quote(&folder.join(&model.file).to_string_lossy()) {
+                *message = message.replace(&command(&model.file), &command(&path));
+            }
+        }
+    }
+    error
 }
 
 /// Says how one of its runs was undone, or which table has gone that needed no run.

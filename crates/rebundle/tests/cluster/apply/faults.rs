@@ -108,8 +108,9 @@ fn a_model_drops_a_chain_by_the_run_that_its_refusal_names() {
     model(&cluster, "t.sql", "select * from kept");
     cluster.ok("apply p --stage s");
     cluster.run("publish --stage s").says("run the model's file `--into t` with");
-    cluster.run("apply p").exits(2).says("`rebundle run t.sql --into t --allow-other-chain`");
-    cluster.ok("run p/t.sql --into t --allow-other-chain");
+    cluster.run("apply p --dry-run").exits(2).says("/p/t.sql --into t --allow-other-chain`");
+    let said = cluster.run("apply p").exits(2).stderr;
+    cluster.ok(said.split('`').find_map(|it| it.strip_prefix("rebundle ")).expect(&said));
     cluster.ok("apply p");
     assert_eq!(cluster.numbers("t"), numbers(0..2, |n| n));
 }
