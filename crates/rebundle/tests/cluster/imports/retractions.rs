@@ -294,10 +294,12 @@ fn a_retraction_does_not_let_another_arm_of_a_union_be_short() {
         &[rows(0..3100, 1, 5), rows(3100..3200, 3, 5)].concat(),
         false,
     );
-    for folder in ["short", "other"] {
+    for (folder, hint) in
+        [("short", "with fewer rows"), ("other", "declare other --replaces other")]
+    {
         cluster.ok("drop other");
         cluster.ok(&format!("import other {folder}"));
-        cluster.run("refresh t").exits(1).says("second export of an earlier `other`");
+        cluster.run("refresh t").exits(1).says("second export of an earlier `other`").says(hint);
         assert_eq!(cluster.numbers("t").len(), 6400);
     }
     cluster.ok("declare other --replaces other");

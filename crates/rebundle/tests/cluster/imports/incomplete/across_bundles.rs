@@ -30,10 +30,8 @@ fn a_short_export_that_is_read_whole_replaces_nothing_until_it_is_declared() {
         cluster.ok("drop draft");
     }
     cluster.ok("declare short --replaces logs");
-    cluster.ok("declare first --complete");
-    for (sql, table) in functions {
-        replaces(&cluster, &sql.replace('$', "short"), table);
-    }
+    replaces(&cluster, &counts.replace('$', "short"), "counts");
+    needs_declarations(&cluster, &joined.replace('$', "short"), "joined");
 }
 
 #[test]
