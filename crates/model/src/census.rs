@@ -175,16 +175,12 @@ pub struct Census {
     /// How often blocks of its bundle had been retracted.
     #[serde(default)]
     pub retractions: usize,
-    /// How often its rows had been [relabelled](crate::row_sums::Sameness::relabelled).
-    #[serde(default, skip_serializing_if = "is_zero")]
-    pub relabellings: usize,
+    /// The hashes of the [labels](crate::row_sums::Label) that its rows have had in its line, and given up.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_labels: Vec<u64>,
     /// Only if one of its files could be overwritten. What earlier releases recorded was no proof.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sums: Option<RowSums>,
-}
-
-fn is_zero(count: &usize) -> bool {
-    *count == 0
 }
 
 impl Census {

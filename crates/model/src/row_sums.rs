@@ -144,8 +144,17 @@ impl Values {
 #[derive(Clone, Debug, Default)]
 pub struct Sameness {
     pub same: BundleSet,
-    /// But for *labels*: columns with one value in all old rows, and one in all new rows, as an export's name has.
+    /// But for the `labels`.
     pub relabelled: BundleSet,
+    pub labels: Vec<Label>,
+}
+
+/// A column with one text in all old rows and another in all new rows, as an export's name has. Each is hashed with
+/// the column's name.
+#[derive(Clone, Copy, Debug)]
+pub struct Label {
+    pub old: u64,
+    pub new: u64,
 }
 
 impl Summed {
@@ -163,8 +172,12 @@ impl Summed {
         }
     }
 
-    pub fn has_one_value(&self, column: &str) -> bool {
-        matches!(self.values.get(column), Some(Values::One(_)))
+    /// The hash of what all rows have in that `column`, unless that is null.
+    pub fn only_value(&self, column: &str) -> Option<u64> {
+        match self.values.get(column)? {
+            Values::None | Values::One(0) | Values::Several => None,
+            Values::One(hash) => Some(*hash),
+        }
     }
 }
 

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use arrow::datatypes::DataType;
 use futures::TryFutureExt;
 use futures::future::try_join;
 use itertools::Itertools;
-use rebundle_model::row_sums::{Sameness, SumRows, Summed};
+use rebundle_model::row_sums::{Label, Sameness, SumRows, Summed};
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::{BlockSet, BundleId, BundleSet, Problem};
 
@@ -49,17 +50,27 @@ impl Change<'_> {
 
         let differences = |at| sums[0].sums.of_bundle(at).differences(&sums[1].sums.of_bundle(at));
         let changed = BTreeSet::from_iter(open.iter().flat_map(differences));
-        let changed = columns.iter().filter(|it| changed.contains(&it.name)).cloned().collect();
-        let values = sum_both(&open, changed).await?;
-        let is_label =
-            |column: &SourceColumn| values.iter().all(|it| it.has_one_value(&column.name));
-        if !columns.iter().any(is_label) {
+        let changed = columns.iter().filter(|it| changed.contains(&it.name) && is_text(it));
+        let values = sum_both(&open, changed.cloned().collect()).await?;
+        let label = |column: &SourceColumn| {
+            let [old, new] = values.each_ref().map(|it| it.only_value(&column.name));
+            Some(Label { old: old?, new: new? })
+        };
+        let labels = Vec::from_iter(columns.iter().filter_map(label));
+        if labels.is_empty() {
             return Ok(Sameness { same, ..Sameness::default() });
         }
         open = open.difference(&unread(&values));
-        columns.retain(|it| !is_label(it));
-        Ok(Sameness { same, relabelled: equal(&sum_both(&open, columns).await?, &open) })
+        columns.retain(|it| label(it).is_none());
+        Ok(Sameness { same, relabelled: equal(&sum_both(&open, columns).await?, &open), labels })
     }
+}
+
+fn is_text(column: &SourceColumn) -> bool {
+    column.ty.parse().is_ok_and(|it| match it {
+        DataType::Dictionary(_, values) => values.is_string(),
+        other => other.is_string(),
+    })
 }
 
 fn unread(both: &[Summed; 2]) -> BundleSet {

@@ -64,3 +64,43 @@ fn a_source_with_values_that_its_import_has_corrected_is_refused_with_any_option
     cluster.ok("refresh base");
     replaces(&cluster, "select * from base", "derived");
 }
+
+/// `derived` has the first of three versions of the column `v`, and its source `base` has the second.
+fn with_versions(values: [&str; 3]) -> Cluster {
+    let cluster = Cluster::start("--workers 1");
+    let replace = |value: &str| {
+        write_export(&cluster, "logs", 0..2000, &format!("i as log_index, {value} as v"));
+        cluster.ok("import logs logs --replace");
+    };
+    replace(values[0]);
+    runs(&cluster, "select * from logs", "base");
+    runs(&cluster, "select * from base", "derived");
+    replace(values[1]);
+    cluster.ok("refresh base");
+    replace(values[2]);
+    cluster
+}
+
+#[test]
+fn a_source_with_a_spoilt_constant_that_its_import_has_mended_is_refused() {
+    for values in [
+        ["1", "0", "2"],
+        ["'ok'", "null::text", "'fine'"],
+        ["'ok'", "'?'", "'ok'"],
+        ["'ok'", "'?'", "case when b % 1000 = 5 then 'failed' else 'ok' end"],
+    ] {
+        let cluster = with_versions(values);
+        for command in ["run f.sql --into derived", "publish base --as derived"] {
+            changes_nothing(&cluster, command, "derived").says("refresh base");
+        }
+        cluster.ok("refresh base");
+        replaces(&cluster, "select * from base", "derived");
+    }
+}
+
+#[test]
+fn known_issue_a_table_takes_a_wrong_label_that_its_import_has_changed_to_a_third() {
+    let cluster = with_versions(["'ok'", "'?'", "'fine'"]);
+    cluster.ok("run f.sql --into derived");
+    assert_eq!(rows_of(&cluster, "select distinct v from derived"), ["?", "v"]);
+}
