@@ -98,6 +98,28 @@ pub async fn only_new(
     Ok(Sorted { new, kept: listed, again })
 }
 
+/// A source has a file's content once, so no option can add it again.
+pub fn refuse_known_lookup(
+    (new, again, kept): (&[Found], &[(Found, String)], &[Input]),
+    allow_duplicates: bool,
+) -> Result<(), Problem> {
+    let name_of =
+        |key: &str| kept.iter().find(|it| it.file.key == key)?.file.origin.name.as_deref();
+    let is_renamed = |(file, key): &&(Found, String)| {
+        name_of(key).is_some_and(|it| it.rsplit('/').next() != file.name.rsplit('/').next())
+    };
+    let message = match again.iter().find(is_renamed) {
+        Some((file, _)) if allow_duplicates => {
+            format!("the lookup has {} under another name", file.name)
+        }
+        _ if new.is_empty() && !allow_duplicates => "the lookup has these files already".into(),
+        _ => return Ok(()),
+    };
+    Err(Problem::invalid(message).hint(
+        "append only new rows. To have rows twice, put all rows in one file, and import that without `--append`",
+    ))
+}
+
 /// A `name` that holds the rows of a `listed` file, and gives other blocks than its own did.
 pub fn renamed<'a>(name: &'a str, listed: &Input) -> Option<Named<'a>> {
     let (named, rows) = (names::parse(name)?, listed.file.blocks);

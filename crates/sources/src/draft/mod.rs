@@ -128,8 +128,8 @@ pub async fn begin(
     if appended.is_some() {
         append::Sorted { new: found, kept, again } =
             append::only_new(found, listed, &survey, progress).await?;
-        if is_lookup && found.is_empty() && !flags.allow_duplicates {
-            return Err(lookups::repeats("the lookup has these files already").into());
+        if is_lookup {
+            append::refuse_known_lookup((&found, &again, &kept), flags.allow_duplicates)?;
         }
     }
     let kept = kept.into_iter().map(File::kept).collect_vec();

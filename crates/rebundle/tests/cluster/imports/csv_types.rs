@@ -153,3 +153,39 @@ fn a_last_row_of_sums_is_a_total_without_a_label_too() {
         cluster.ok(&format!("import k{at} k.csv --lookup"));
     }
 }
+
+#[test]
+fn a_total_is_found_by_a_label_in_any_field_and_after_a_subtotal_of_one_row() {
+    let cluster = start();
+    for (text, line) in [
+        (",token,n\n0,a,100\n1,b,250\n2,Total,350\n", 4),
+        ("n,token\n100,a\n300,b\n400,TOTAL:\n", 4),
+        ("chain,token,n\neth,a,100\neth,b,250\neth Total,,350\n", 4),
+        ("chain,n\neth,100\nSubtotal,100\nbase,120\nbase,180\nSubtotal,300\n", 6),
+    ] {
+        cluster.write("k.csv", text);
+        cluster
+            .run("import k k.csv --lookup")
+            .exits(2)
+            .says(&format!("line {line}: the row seems"));
+    }
+    cluster.write("k.csv", "n,name\n6,a\n12,b\n18,Opossum\n18,Total\n");
+    cluster.ok("import k k.csv --lookup");
+}
+
+#[test]
+fn an_append_that_is_meant_twice_never_exits_0_without_its_rows() {
+    let cluster = start();
+    let rows = "ann,5\nbob,7\n";
+    for week in ["first.csv", "second.csv"] {
+        cluster.write(week, format!("who,n\n{rows}"));
+    }
+    cluster.ok("import k first.csv --lookup");
+    cluster.ok("import k first.csv --append --allow-duplicates");
+    for option in ["", "--allow-duplicates"] {
+        cluster.run(&format!("import k second.csv --append {option}")).exits(2).says("in one file");
+    }
+    cluster.write("both.csv", format!("who,n\n{rows}{rows}"));
+    cluster.ok("import k both.csv");
+    assert_eq!(cluster.ok("query --csv 'select sum(n) as n from k'").stdout, "n\n24\n");
+}

@@ -1,6 +1,10 @@
 //! Finds the rows of totals that a spreadsheet puts in a table, which would double each sum.
 
 use std::borrow::Cow;
+use std::iter::zip;
+use std::sync::LazyLock;
+
+use regex::Regex;
 
 use super::records::{Flaw, Record};
 
@@ -17,6 +21,8 @@ const TOLERANCE: f64 = 1e-9;
 pub struct Totals {
     /// Of each column.
     sums: Vec<Sum>,
+    /// The same since the last row with a label, which may have been a subtotal of one row.
+    subtotals: Vec<Sum>,
     /// The rows so far that have text beside their numbers, and those that have none.
     with_text: usize,
     without_text: usize,
@@ -37,6 +43,7 @@ impl Totals {
     /// Refuses a total of the rows so far. A label alone could be a token's name, so a number must add up too.
     pub fn add(&mut self, at: usize, row: &Record) -> Result<(), Flaw> {
         self.sums.resize(row.len(), Sum::default());
+        self.subtotals.resize(row.len(), Sum::default());
         let adds_up = |(sum, field): (&Sum, _)| {
             sum.terms > 1
                 && number(field).is_some_and(|(value, rounding)| {
@@ -51,14 +58,16 @@ impl Totals {
         self.unlabelled = (stands_out && self.sums.iter().zip(row).any(is_total)).then_some(at);
         *(if has_text { &mut self.with_text } else { &mut self.without_text }) += 1;
         if !is_labelled(row) {
-            for (sum, field) in self.sums.iter_mut().zip(row) {
+            for (sum, field) in zip(&mut self.sums, row).chain(zip(&mut self.subtotals, row)) {
                 let Some((value, rounding)) = number(field) else { continue };
                 sum.value += value;
                 sum.rounding += rounding;
                 sum.terms += 1;
             }
-        } else if self.sums.iter().zip(row).any(adds_up) {
+        } else if zip(&self.sums, row).chain(zip(&self.subtotals, row)).any(adds_up) {
             return Err(refusal(at));
+        } else {
+            self.subtotals.clear();
         }
         Ok(())
     }
@@ -77,12 +86,13 @@ fn refusal(at: usize) -> Flaw {
     }
 }
 
+/// In any field, and also as its last word, as in a spreadsheet's `eth Total`.
 fn is_labelled(row: &Record) -> bool {
-    row.iter().flatten().find(|it| !it.is_empty()).is_some_and(|label| {
-        let label = label.trim_matches([' ', ':']);
-        let lower = label.to_lowercase();
-        CASED_LABELS.contains(&label) || LABELS.split('|').any(|it| it == lower)
-    })
+    static ALL: LazyLock<Regex> = LazyLock::new(|| {
+        let cased = CASED_LABELS.join("|");
+        Regex::new(&format!("(?:^| )(?:(?i:{LABELS})|{cased})[ :]*$")).expect("it is valid")
+    });
+    row.iter().flatten().any(|it| ALL.is_match(it))
 }
 
 /// With the most by which it may have been rounded. An integer is taken to be exact.
