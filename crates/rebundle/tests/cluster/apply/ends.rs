@@ -25,7 +25,7 @@ fn a_bundle_that_a_refresh_has_made_beside_a_models_run_gets_the_model_too() {
     cluster.ok("apply p --id fix --detach");
     eventually("the run has done the other bundles", || {
         let status: ApplyStatus = cluster.json("status fix");
-        Some(()).filter(|()| status.tables[0].bundles == 2).ok_or(status)
+        Some(()).filter(|()| status.tables[0].bundles == 2).ok_or(Box::new(status))
     });
     append(&cluster, "numbers", 2500, 2700);
     cluster.ok("refresh numbers --downstream --id daily");

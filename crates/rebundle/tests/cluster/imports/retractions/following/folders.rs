@@ -38,7 +38,7 @@ fn another_partitions_file_is_no_reorg() {
         let (usdc, weth) = (logs([10, 50, 97], 0, 0), logs([10, 60], 0, 1));
         folder.export(&(form.replace('#', "usdc") + &named(0..100)), &usdc);
         let mut follower = follow(&cluster, &folder);
-        until_it_has(&cluster, &mut follower, table, &[usdc.clone()]);
+        until_it_has(&cluster, &mut follower, table, std::slice::from_ref(&usdc));
         folder.export(&(form.replace('#', "weth") + &named(0..100)), &weth);
         until_it_has(&cluster, &mut follower, table, &[usdc, weth]);
     }
