@@ -28,6 +28,6 @@ A withdrawal is a new request about an earlier one, so a key does not order it. 
 
 - Two more writes to the state for each change, and one for a refused submit. An accepted submit costs one read.
 - Up to 10,000 answers for each user at each role, of at most 16 KiB. A copy that comes later than that counts as a new try.
-- A change without a key is [refused](bugs/copies-without-a-key-act-later.md), since 0.9.0.
+- Without a key, [the same request again](bugs/copies-without-a-key-act-later.md) stays refused.
 
 The layer is outside the state machines, so the simulator does not cover it.

@@ -22,8 +22,10 @@ follows the released documents. The two need opposite answers.
 - No default can change either. 0.7.0's documents say that without a key each copy is a new try, and that a withdrawal without `seq` takes every reservation.
 - Time and connections tell nothing. A proxy can hold a copy for longer than a program waits, and pools its connections.
 
-**Fix:** A change without a key gets a 400, before anything is done. Requests that only ask need none, and their answers are no longer recorded.
+- Refusing every change without a key was built first. It stopped the released manual's own `curl` example, and every program that never repeats a request.
 
-**Test:** `copies::a_change_without_a_key_is_refused_and_a_question_is_not`, in the place of two tests of the known issue.
+**Fix:** A change without a key is known by its address and the start of its body. Its refusal is recorded, as is a withdrawal without `seq`. The same bytes again are refused, with a hint at the key.
 
-**Cost:** Programs that send no key must add the header. The commands, the Python client and the web page send one.
+**Test:** The last two in `copies`, in the place of two tests of the known issue.
+
+**Cost:** A program that repeats a refused request must send a key, or take a new reservation. A keyless refusal costs a write to the state.

@@ -78,6 +78,23 @@ pub(super) async fn read(head: &mut Parts, body: Body) -> Result<Bytes, BadBody>
     outcome
 }
 
+/// As much of its start as costs no credit, and the whole body again.
+pub(super) async fn peek(body: Body) -> Result<(Bytes, Body), Problem> {
+    let (mut chunks, mut bytes) = (body.into_data_stream().fuse(), Vec::new());
+    let read = async {
+        while bytes.len() < SMALL_BODY_BYTES
+            && let Some(chunk) = chunks.next().await
+        {
+            bytes.extend_from_slice(&chunk.ok()?);
+        }
+        Some(())
+    };
+    timeout(GRACE, read).await.ok().flatten().ok_or_else(|| too_slow().1)?;
+    let bytes = Bytes::from(bytes);
+    let start = bytes.slice(..bytes.len().min(SMALL_BODY_BYTES));
+    Ok((start, Body::from_stream(futures::stream::iter([Ok(bytes)]).chain(chunks))))
+}
+
 /// Most clients read no answer until they have sent everything.
 pub(super) async fn discard(mut chunks: BodyDataStream) {
     let all = async { while let Some(Ok(_)) = chunks.next().await {} };

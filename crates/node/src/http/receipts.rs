@@ -1,8 +1,11 @@
 //! Gives every copy of a changing request the first one's answer.
 //!
-//! Such a request must name a key, under which its answer is recorded before it is sent. So a refusal is final: no
+//! A request that names a key has its answer recorded before it is sent. So a refusal is final: no
 //! copy acts later, when there is room or the obstacle has gone. And the copy of a request that has
 //! acted is not refused for what it did itself.
+//!
+//! One without a key is known by its bytes, so a new try cannot be told from a copy. Where a copy could
+//! act, both are refused.
 //!
 //! A process can stop between the act and the record. So a request is noted before it begins, and
 //! a copy that finds only that note, and is then refused, says that the outcome is unknown.
@@ -12,7 +15,7 @@ use std::sync::Arc;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{FromRequestParts, Request, State as Shared};
-use axum::http::header::CONTENT_TYPE;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::middleware::Next;
@@ -93,14 +96,9 @@ pub async fn answer_once(
     };
     let user = Caller::from_request_parts(&mut head, &()).await?.name();
     let Some(key) = key(&head.headers) else {
-        body::discard(body.into_data_stream()).await;
-        return Err(keyless().into());
+        return without_a_key(receipts, user, (head, body), next).await;
     };
-    let id =
-        const_hex::encode(Sha256::digest(format!("{user} {key} {} {}", head.method, head.uri)));
-    let turn = Arc::new(receipts.requests.take(&id).await);
-    let earlier = receipts.find(&receipt_key(&id)).await?;
-    let mut entry = Entry { receipts, user, id, turn, exists: earlier.is_some() };
+    let (mut entry, earlier) = Entry::open(receipts, user, &key, &head).await?;
     let may_have_acted = match earlier {
         None | Some(Receipt::Postponed) => false,
         Some(Receipt::Begun) => true,
@@ -150,9 +148,45 @@ pub async fn answer_once(
     Ok(finally(Response::from_parts(head, Body::from(answer))))
 }
 
-fn keyless() -> Problem {
-    Problem::invalid("this change has no `Idempotency-Key` header, so a copy of it could act later")
-        .hint("add one with a new random value, and give the same value when you send it again")
+/// The copy of one that has acted is kept from acting again by its `seq` or its revision, unless it is a withdrawal.
+async fn without_a_key(
+    receipts: Arc<Receipts>,
+    user: UserName,
+    (head, body): (Parts, Body),
+    next: Next,
+) -> Result<Response, ApiError> {
+    let (start, body) = body::peek(body).await?;
+    let key = format!(
+        "{} {:?}",
+        const_hex::encode(Sha256::digest(start)),
+        head.headers.get(CONTENT_LENGTH)
+    );
+    let (mut entry, earlier) = Entry::open(receipts, user, &key, &head).await?;
+    if let Some(Receipt::Failed(status, problem)) = earlier {
+        body::discard(body.into_data_stream()).await;
+        // To wait would not help.
+        let status =
+            StatusCode::from_u16(status).ok().filter(|it| *it != StatusCode::TOO_MANY_REQUESTS);
+        let problem = match status {
+            Some(_) => problem,
+            None => Problem::conflict(problem.message),
+        };
+        let hint = "this request has come before, and may be a late copy. To try again, add an \
+            `Idempotency-Key` header with a new random value";
+        return Ok(finally((status.unwrap_or(StatusCode::CONFLICT), Json(problem.hint(hint)))));
+    }
+    let is_withdrawal =
+        head.uri.path().ends_with("/cancel") && head.uri.query() == Some("revision=0");
+    let (head, answer) = next.run(Request::from_parts(head, body)).await.into_parts();
+    let answer = to_bytes(answer, usize::MAX).await.map_err(lost)?;
+    if let Some(refusal) = refusal(head.status, &answer) {
+        entry.write(Receipt::Failed(head.status.as_u16(), refusal)).await?;
+    } else if is_withdrawal && head.status.is_success() {
+        let repeat =
+            Problem::conflict("this ID has been cancelled so before, and may have a later submit");
+        entry.write(Receipt::Failed(StatusCode::CONFLICT.as_u16(), repeat)).await?;
+    }
+    Ok(Response::from_parts(head, answer.into()))
 }
 
 /// A body that did not arrive says nothing about the request.
@@ -190,6 +224,20 @@ struct Entry {
 }
 
 impl Entry {
+    /// Waits for the copies before it, and gives what they have left.
+    async fn open(
+        receipts: Arc<Receipts>,
+        user: UserName,
+        key: &str,
+        head: &Parts,
+    ) -> Result<(Self, Option<Receipt>), Ended> {
+        let id =
+            const_hex::encode(Sha256::digest(format!("{user} {key} {} {}", head.method, head.uri)));
+        let turn = Arc::new(receipts.requests.take(&id).await);
+        let earlier = receipts.find(&receipt_key(&id)).await?;
+        Ok((Self { receipts, user, id, turn, exists: earlier.is_some() }, earlier))
+    }
+
     /// The next copy waits until this can be read, even if this copy's sender hangs up.
     async fn write(&mut self, receipt: Receipt) -> Result<(), Problem> {
         let Self { receipts, user, id, turn, exists } = self.clone();

@@ -110,39 +110,47 @@ fn a_run_is_rolled_back_though_its_redo_was_reserved_before_it() {
     assert!(rows.len() == 10 && rows.iter().all(|it| it.0 >= 1000), "{rows:?}");
 }
 
-#[test]
-fn a_change_without_a_key_is_refused_and_a_question_is_not() {
-    let cluster = with_numbers("", 1);
+fn keyless(cluster: &Cluster, method: Method, path: &str, body: &Value) -> (u16, String) {
     let connection = cluster.connection();
-    let keyless = |method: Method, path: &str, body: Value| {
-        let url = format!("{}/api/v1/{path}", connection.schedulers[0]);
-        let request = rebundle_client::http_client(&url, None).unwrap().request(method, url);
-        cluster.block_on(async {
-            let request = request.bearer_auth(connection.token.expose()).json(&body);
-            let answer = request.send().await.unwrap();
-            (answer.status().as_u16(), answer.text().await.unwrap())
-        })
-    };
-    let (_, seq) = keyless(Method::POST, "reservations/r", Value::Null);
-    let revision = keyless(Method::GET, "revisions/tables", Value::Null).1;
-    let function = json!({"language": "sql", "text": "select block_number, n from numbers"});
-    let run = json!({"function": function, "into": "r"});
-    for (method, path, body) in [
-        (Method::PUT, format!("runs/r?seq={seq}"), json!({"function": run})),
-        (Method::POST, "runs/r/cancel?revision=0".into(), Value::Null),
-        (Method::PUT, "refreshes/daily".into(), json!({"tables": ["numbers"]})),
-        (Method::DELETE, format!("tables/numbers?revision={revision}"), Value::Null),
-    ] {
-        let (status, answer) = keyless(method, &path, body);
-        assert!(status == 400 && answer.contains("Idempotency-Key"), "{path}: {status} {answer}");
+    let url = format!("{}/api/v1/{path}", connection.schedulers[0]);
+    let request = rebundle_client::http_client(&url, None).unwrap().request(method, url);
+    cluster.block_on(async {
+        let answer =
+            request.bearer_auth(connection.token.expose()).json(body).send().await.unwrap();
+        (answer.status().as_u16(), answer.text().await.unwrap())
+    })
+}
+
+fn submit_without_a_key(cluster: &Cluster, run: &str, seq: &str) -> (u16, String) {
+    // It is longer than the part of a body that tells it from others.
+    let text = format!("select block_number, n from numbers -- {}", "x".repeat(100_000));
+    let body = json!({"function": {"function": {"language": "sql", "text": text}, "into": run}});
+    keyless(cluster, Method::PUT, &format!("runs/{run}?seq={seq}"), &body)
+}
+
+#[test]
+fn the_copy_of_a_refused_submit_without_a_key_stays_refused_and_names_the_key() {
+    let cluster = with_numbers("--workers 0 --max-active 1 --max-queued 0", 1);
+    cluster.ok("run double.sql --into t --id busy --detach");
+    let (_, seq) = keyless(&cluster, Method::POST, "reservations/new", &Value::Null);
+    assert_eq!(submit_without_a_key(&cluster, "new", &seq).0, 429);
+    cluster.ok("cancel busy");
+    cluster.run("wait busy").exits(1);
+    let (status, answer) = submit_without_a_key(&cluster, "new", &seq);
+    assert!(status == 409 && answer.contains("Idempotency-Key"), "{status} {answer}");
+    cluster.run("status new").exits(2);
+    assert_eq!(submit(&cluster, "new", &seq).0, 200);
+}
+
+#[test]
+fn the_copy_of_a_withdrawal_without_a_key_spares_a_later_submit() {
+    let cluster = with_numbers("--workers 0", 1);
+    let post = |path| keyless(&cluster, Method::POST, path, &Value::Null);
+    post("reservations/r");
+    assert_eq!(post("runs/r/cancel?revision=0").0, 200);
+    let (_, later) = post("reservations/r");
+    assert_eq!(post("runs/r/cancel?revision=0").0, 409);
+    for _ in 0..2 {
+        assert_eq!(submit_without_a_key(&cluster, "r", &later).0, 200);
     }
-    cluster.run("status r").exits(2);
-    for (path, body) in [
-        ("dry-run", run),
-        ("dry-refresh", json!({"tables": ["numbers"]})),
-        ("pins", json!(["numbers"])),
-    ] {
-        assert_eq!(keyless(Method::POST, path, body).0, 200, "{path}");
-    }
-    assert_eq!(submit(&cluster, "r", &seq).0, 200);
 }
