@@ -230,6 +230,15 @@ def transform_bundle(numbers):
     }
 }
 
+/// Those methods are native, so they cannot be wrapped.
+#[test]
+fn known_issue_a_single_column_is_rounded_on_its_way_to_pandas() {
+    let cluster = with_python("", 1);
+    let x = "__import__('pyarrow').array([0, 2**60 + 1, None]).to_pandas().astype('Int64')";
+    give(&cluster, "t", "pd", x).exits(0);
+    assert_eq!(cluster.rows("t", &["x"]).concat(), [(1_i64 << 60).to_string(), "null".into()]);
+}
+
 #[test]
 fn pandas_cannot_compute_with_a_decimal_that_duckdb_would_round() {
     let cluster = with_python("", 1);

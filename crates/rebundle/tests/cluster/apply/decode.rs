@@ -260,3 +260,21 @@ fn what_a_later_abi_means_otherwise_is_named_as_left_out() {
         assert!(written == models && left_out.contains(said), "{later}: {written}, {left_out}");
     }
 }
+
+#[test]
+fn known_issue_a_block_time_in_hex_needs_an_edit() {
+    let cluster = Cluster::start("");
+    let log = format!("0, {}, '{}', event_topic('Paused()')", word(1), address(1));
+    let columns = "log_index, transaction_hash, address, topic0, topic1, topic2, topic3, data";
+    import(&cluster, "logs", columns, &[log + &", null::bytea".repeat(4)]);
+    import(&cluster, "blocks", "timestamp", &["'0x3c'".into()]);
+    cluster.write("c.json", r#"["event Paused()"]"#);
+    cluster.ok("decode c.json --out p --blocks blocks");
+    cluster.run("apply p").exits(2).says("0x3c");
+    let model = std::fs::read_to_string(cluster.path("p/c_evt_paused.sql")).unwrap();
+    let edited = model.replace("b.timestamp", "CAST(to_uint256(b.timestamp) AS BIGINT)");
+    cluster.write("p/c_evt_paused.sql", edited);
+    cluster.ok("apply p");
+    let time = "query --csv 'select to_unixtime(evt_block_time) as t from c_evt_paused'";
+    assert_eq!(cluster.ok(time).stdout, "t\n60\n");
+}
