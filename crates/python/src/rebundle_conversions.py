@@ -1,4 +1,4 @@
-"""Refuses values that DuckDB, Polars or pandas would change on their way to Arrow.
+"""Keeps DuckDB, Polars and pandas from changing values unseen, mostly by refusing those values.
 
 The Arrow data shows no sign of such a change. So each library's conversions are wrapped as it is
 imported, and are checked whether the function calls them or leaves that to the runner.
@@ -87,7 +87,12 @@ class CheckingFinder:
     ) -> ModuleSpec | None:
         adapt = {
             "duckdb": adapt_duckdb,
+            "pandas.core.algorithms": adapt_pandas_lists,
+            "pandas.core.array_algos.replace": adapt_pandas_scalars,
+            "pandas.core.common": adapt_pandas_lists,
+            "pandas.core.computation.expressions": adapt_pandas_scalars,
             "pandas.core.construction": adapt_pandas_constructors,
+            "pandas.core.missing": adapt_pandas_scalars,
             "pandas.io.sql": adapt_read_sql,
             "polars": adapt_polars,
             "polars._utils.construction.series": adapt_polars_constructors,
@@ -313,6 +318,52 @@ def adapt_pandas_constructors(construction: Any) -> None:
         return convert(data, *args, **options)
 
     wrap(construction, ["sanitize_array"], of_values)
+
+
+def adapt_pandas_lists(module: Any) -> None:
+    """`isin` and `loc` make padded bytes of a list, and would then miss those that end in a zero."""
+
+    def of_list(convert: Conversion, values: Any, *args: Any, **options: Any) -> Any:
+        array = convert(values, *args, **options)
+        is_padded = isinstance(values, list | tuple) and array.dtype.kind == "S"
+        return as_objects(values) if is_padded and any(map(ends_in_zero, values)) else array
+
+    wrap(module, ["_ensure_arraylike", "asarray_tuplesafe"], of_list)
+
+
+def adapt_pandas_scalars(module: Any) -> None:
+    """`fillna`, `where` and `replace` give numpy a single value, whose last zeros it would drop."""
+
+    def whole(value: Any, beside: Any) -> Any:
+        return as_objects(value) if ends_in_zero(value) and beside.dtype == "object" else value
+
+    def choose(
+        convert: Conversion, mask: Any, own: Any, other: Any, *args: Any, **more: Any
+    ) -> Any:
+        return convert(mask, own, whole(other, own), *args, **more)
+
+    def compare(
+        convert: Conversion, values: Any, value: Any, regex: bool, *args: Any, **more: Any
+    ) -> Any:
+        return convert(values, value if regex else whole(value, values), regex, *args, **more)
+
+    def find(convert: Conversion, values: Any, value: Any) -> Any:
+        if whole(value, values) is value:
+            return convert(values, value)
+        found = [isinstance(it, bytes) and it == value for it in values.flat]
+        return sys.modules["numpy"].array(found, dtype=bool).reshape(values.shape)
+
+    wrap(module, ["where"], choose)
+    wrap(module, ["compare_or_regex_search"], compare)
+    wrap(module, ["mask_missing"], find)
+
+
+def ends_in_zero(value: Any) -> bool:
+    return isinstance(value, bytes) and value.endswith(b"\0")
+
+
+def as_objects(values: Any) -> Any:
+    return sys.modules["numpy"].array(values, dtype=object)
 
 
 def adapt_polars_constructors(construction: Any) -> None:

@@ -19,7 +19,8 @@ use crate::reading::Form;
 pub fn check_digits(expr: &mut Expr, scope: &Scope) -> Result<()> {
     let is_nested = |it: &Expr| scope.data_type(it).is_nested();
     let mut compared = match expr {
-        Expr::ScalarFunction(call) => {
+        // The digits of a date or a time are decimal, as in `20241001`.
+        Expr::ScalarFunction(call) if !matches!(call.name(), "make_date" | "make_time") => {
             let types = taken_types(call, is_text, scope);
             let mut arguments = call.args.iter_mut().zip(&types);
             return arguments.try_for_each(|(value, to)| before_cast(value, to, scope));

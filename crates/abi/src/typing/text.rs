@@ -85,6 +85,8 @@ pub fn of_call(call: &Expr, name: &str, arguments: &[Expr], scope: &Scope) -> Op
                 _ if !(whole.is_of_numbers() && may_fill_a_word(name, rest)) => {
                     cut(call, text, whole)
                 }
+                // A whole word of zeros pads nothing, and is the same in any base.
+                Some("0") if is(&rest[0], 2 * WORD) => Kind::NoHex,
                 // Digits in quotes were not made from a number, and may be meant as hex.
                 Some(digits) if name != "repeat" && digits != "0" => Kind::Unknown,
                 _ => PADDED,

@@ -100,7 +100,9 @@ fn part(value: &Expr) -> Option<Part> {
         Expr::Column(_) => Some(Part::Whole),
         Expr::Cast(cast) if changes_only_layout(cast) => part(&cast.expr),
         _ => match call(value)? {
-            (CANONICAL_HEX | "parse_hex" | "lower" | "hex", [inner]) => {
+            // Of bytes, it only takes an address out of its word.
+            (CANONICAL_HEX, [inner]) => part(inner),
+            ("parse_hex" | "lower" | "hex", [inner]) => {
                 part(inner).map(|it| if it == Part::Whole { Part::Respelt } else { it })
             }
             ("selector_of", [of]) => selector(of),

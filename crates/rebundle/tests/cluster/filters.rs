@@ -70,6 +70,30 @@ fn a_join_skips_the_files_that_lack_a_factorys_pairs_until_it_gains_one_of_their
     }
 }
 
+/// No filter of 0.8.0 knows its widths either.
+#[test]
+fn a_join_of_bytes_skips_files_that_may_have_addresses_of_other_widths() {
+    let cluster = Cluster::start("");
+    for (start, contract) in [(0, 'a'), (1000, 'b')] {
+        let query = format!(
+            "select {start} + i / 40 as block_number, i as n, sha256(i::text) as data, \
+             decode(repeat('{contract}', case when i % 100 = 0 then 40 else 38 end), 'hex') as address \
+             from range(40000) r(i) order by i"
+        );
+        write_query(&cluster, &format!("logs/x__{start}_to_{}", start + 999), &query);
+    }
+    write_query(&cluster, "pairs/pairs", "select decode(repeat('a', 40), 'hex') as pair");
+    cluster.ok("import logs logs");
+    cluster.ok("import pairs pairs --lookup");
+    until_filtered(&cluster, 2.0);
+    cluster.write("f.sql", "select block_number, n, data from logs join pairs on pair = address");
+    cluster.ok("run f.sql --into joined --id joined");
+    assert_eq!(cluster.numbers("joined").len(), 400);
+    let file = std::fs::metadata(cluster.path("logs/x__0_to_999.parquet")).unwrap().len();
+    let read = cluster.status("joined").work.bytes_read;
+    assert!(read < file * 3 / 2, "{read} of two files of {file}");
+}
+
 #[test]
 fn a_run_skips_the_files_that_lack_its_contract_through_versions_and_restarts() {
     let mut cluster = Cluster::start("");

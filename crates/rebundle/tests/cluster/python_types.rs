@@ -271,3 +271,43 @@ fn every_way_from_duckdb_to_doubles_keeps_the_digits_or_fails() {
     run(&cluster, "t", include_str!("python_doubles.py"), "").exits(0);
     assert_eq!(cluster.rows("t", &["wrong"]), [["[]"]]);
 }
+
+/// What each expression gives, where `s` is a column of an address that ends in a zero byte, and a null.
+fn with_a_last_zero(calls: &[&str]) -> Vec<String> {
+    let cluster = with_python("", 1);
+    let code = format!(
+        r"import numpy as np, pandas as pd, pyarrow as pa
+Z = b'z\0'
+def transform_bundle(numbers):
+    s = pd.Series([Z, None])
+    for block, values in enumerate([{}]):
+        yield pa.table(dict(block_number=[100 + block], x=[str(values.tolist())]))",
+        calls.join(", ")
+    );
+    run(&cluster, "t", &code, "").exits(0);
+    cluster.rows("t", &["block_number", "x"]).iter().map(|row| row[1].clone()).collect()
+}
+
+#[test]
+fn pandas_keeps_the_last_zeros_of_an_address_that_it_seeks_or_fills_in() {
+    let (calls, expected): (Vec<_>, Vec<_>) = [
+        ("s.isin([Z, b'other'])", "[True, False]"),
+        ("s.isin({b'z'})", "[False, False]"),
+        ("s.fillna(Z)", r"[b'z\x00', b'z\x00']"),
+        ("s.to_frame('a').fillna({'a': Z}).a", r"[b'z\x00', b'z\x00']"),
+        ("s.where(s.isna(), bytes(2))", r"[b'\x00\x00', None]"),
+        ("s.mask(s.isna(), Z)", r"[b'z\x00', b'z\x00']"),
+        ("s.replace(Z, b'q')", "[b'q', None]"),
+        ("s.replace({Z: b'q'})", "[b'q', None]"),
+        ("pd.Series([1, 2], index=[b'z', Z]).loc[[Z]]", "[2]"),
+    ]
+    .into_iter()
+    .unzip();
+    assert_eq!(with_a_last_zero(&calls), expected);
+}
+
+#[test]
+fn known_issue_numpy_drops_the_last_zeros_of_a_single_value() {
+    let found = with_a_last_zero(&["np.where(s.isna(), Z, s)", "s.to_numpy() == Z"]);
+    assert_eq!(found, [r"[b'z\x00', b'z']", "[False, False]"]);
+}

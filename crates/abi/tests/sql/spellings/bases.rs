@@ -283,6 +283,33 @@ async fn a_padded_number_is_not_read_as_a_word_of_hex() {
 }
 
 #[tokio::test]
+async fn a_word_of_zeros_and_the_digits_of_a_date_raise_no_doubt() {
+    let session = session();
+    let calls = "SELECT lpad('12', 64, '0') AS word, '20241001' AS day";
+    session.register_batch("calls", query(&session, calls).await).unwrap();
+    let parts = "substr(day, 5, 2), substr(day, 7, 2)";
+    for (value, expected) in [
+        ("to_uint256(coalesce(word, repeat('0', 64)))::TEXT", "18"),
+        ("(CASE WHEN word = '' THEN lpad('0', 64, '0') ELSE word END)::BIGINT", "18"),
+        (&format!("make_date(left(day, 4), {parts})"), "2024-10-01"),
+        (&format!("make_time(left(day, 2), {parts})"), "20:10:01"),
+    ] {
+        assert_eq!(answer(&session, &format!("SELECT {value} FROM calls")).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn known_issue_hex_digits_are_decimal_as_a_maps_key_and_in_some_tests_of_lists() {
+    let session = session();
+    session.register_batch("calls", query(&session, "SELECT '0x12' AS data").await).unwrap();
+    for test in
+        ["map([12], [true])[right(data, 2)]", "CASE [right(data, 2)] WHEN [12] THEN true END"]
+    {
+        assert_eq!(answer(&session, &format!("SELECT {test} FROM calls")).await, "true");
+    }
+}
+
+#[tokio::test]
 async fn an_integer_that_is_chosen_among_doubles_is_not_taken_for_exact() {
     let session = session();
     let fees = "SELECT 1234567890123456789 AS wei, 1152921504606846976::DOUBLE AS stored";
