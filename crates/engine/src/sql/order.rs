@@ -13,7 +13,6 @@ use datafusion::logical_expr::{
     ScalarUDFImpl, Signature, Sort, Volatility, ident,
 };
 use itertools::Itertools;
-use rebundle_sql::any_node;
 
 use super::whole::{is_probed, reads_a_bundle, with_inputs};
 
@@ -64,23 +63,20 @@ fn own_side(node: &LogicalPlan) -> Option<usize> {
 
 /// For a `SOURCE`, whose output has this `order`. Makes that the same in any company.
 pub fn with_one_order(plan: LogicalPlan, order: Order) -> Result<LogicalPlan> {
+    let ends_in_lookups = matches!(order, Order::OfFiles | Order::AskedBelow);
     let plan = plan.transform_up(|node| match &node {
         LogicalPlan::Sort(sort) if !keeps_files_in_ties(sort) => {
             rebundle_sql::settle(node).map(Transformed::yes)
         }
+        LogicalPlan::Sort(_) if !ends_in_lookups => in_order_of_input(node).map(Transformed::yes),
         _ => Ok(Transformed::no(node)),
     });
-    match order {
-        Order::OfFiles | Order::AskedBelow => in_order_of_input(plan.data()?),
-        Order::Asked | Order::Unknown => plan.data(),
-    }
+    if ends_in_lookups { in_order_of_input(plan.data()?) } else { plan.data() }
 }
 
-/// A sort without a limit is stable, and a probe is no longer a join.
+/// A sort without a limit is stable.
 fn keeps_files_in_ties(sort: &Sort) -> bool {
-    sort.fetch.is_none()
-        && Order::of(&sort.input) == Order::OfFiles
-        && !any_node(&sort.input, |it| own_side(it).is_some())
+    sort.fetch.is_none() && Order::of(&sort.input) == Order::OfFiles
 }
 
 /// Makes each lookup keep the order of the bundle's rows that it is given. A probe keeps it
@@ -102,7 +98,7 @@ fn in_order_of_input(plan: LogicalPlan) -> Result<LogicalPlan> {
         )?);
         let input = Arc::new(with_inputs(node, sides)?.recompute_schema()?);
         let sort = Sort { expr: vec![ident(ROW_PLACE).sort(true, false)], input, fetch: None };
-        let sorted = Arc::new(rebundle_sql::settle(LogicalPlan::Sort(sort))?);
+        let sorted = with_its_sort(Arc::new(rebundle_sql::settle(LogicalPlan::Sort(sort))?));
         Ok(Transformed::yes(LogicalPlan::Projection(Projection::new_from_schema(sorted, output))))
     })
     .data()

@@ -177,6 +177,20 @@ fn ties_of_a_sources_order_follow_its_files_or_else_its_columns() {
 }
 
 #[test]
+fn ties_of_a_sources_order_follow_its_files_after_any_lookup() {
+    let models = Models::new();
+    let named = "swaps left join (values (1, 'weth'), (3, 'usdc')) n(token, name) using (token)";
+    for rest in [
+        format!(", name from {named}"),
+        format!(", name, symbol from {named} left join tokens using (token)"),
+        "from swaps where (token, sender) not in (select token, score from tokens)".into(),
+    ] {
+        let source = format!("select block_number, usd, log_index {rest} order by block_number");
+        models.feed_python(&source, "log_index");
+    }
+}
+
+#[test]
 fn a_subquerys_order_is_not_that_of_a_source() {
     let source = "select block_number, usd from (select * from swaps where sender > 3 union all \
         select * from swaps where sender <= 3) \
