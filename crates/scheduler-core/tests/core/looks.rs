@@ -114,7 +114,9 @@ struct Reruns {
 
 const DOZEN: Reruns = Reruns { tables: 12, jobs: 48_000, requests_per_minute: 350, look_ms: 25 };
 /// Of the 2,917 a second that its requests allow, with its start and its end.
-const DOZENS_RATE: u64 = 2300;
+const DOZENS_RATE: u64 = 2400;
+/// Looks of 0.7 s lengthen both.
+const RATE_WITH_SLOW_LOOKS: u64 = 2300;
 const ONE: Reruns = Reruns { tables: 1, jobs: 12_000, requests_per_minute: 120, ..DOZEN };
 
 /// Gives their commits, and how many the catalog settled a second. Unless they `are_equal` to the
@@ -166,6 +168,8 @@ fn rerun(reruns: Reruns, are_equal: bool) -> (Vec<Sent>, u64) {
 fn a_backlogs_kept_files_are_read_as_their_turn_nears_and_renewed_just_before_it() {
     for reruns in [Reruns { tables: 3, jobs: 9000, requests_per_minute: 200, ..DOZEN }, DOZEN] {
         let (sent, rate) = rerun(reruns, true);
+        let renewed = sent.iter().filter(|it| it.looks.len() > 1).count();
+        assert!(renewed > 2000, "no backlog: {renewed} readings were renewed");
         for Sent { looks, .. } in sent {
             let is_fresh = looks[0] < 5000 && looks[looks.len() - 1] <= 1300;
             assert!(is_fresh && looks.len() <= 3, "{looks:?}");
@@ -182,7 +186,8 @@ fn a_backlogs_new_files_are_looked_up_once_as_their_turn_nears() {
         for Sent { looks, .. } in sent.iter().filter(|it| it.is_seen) {
             assert!(matches!(looks[..], [age] if age < 5000 + reruns.look_ms), "{looks:?}");
         }
-        assert!(reruns.tables < 12 || rate > DOZENS_RATE, "{rate}");
+        let floor = if reruns.look_ms > DOZEN.look_ms { RATE_WITH_SLOW_LOOKS } else { DOZENS_RATE };
+        assert!(reruns.tables < 12 || rate > floor, "{rate}");
     }
 }
 
