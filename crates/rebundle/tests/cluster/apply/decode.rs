@@ -270,7 +270,7 @@ fn known_issue_a_block_time_in_hex_needs_an_edit() {
     import(&cluster, "blocks", "timestamp", &["'0x3c'".into()]);
     cluster.write("c.json", r#"["event Paused()"]"#);
     cluster.ok("decode c.json --out p --blocks blocks");
-    cluster.run("apply p").exits(2).says("0x3c");
+    cluster.run("apply p").exits(1).says("Error parsing timestamp");
     let model = std::fs::read_to_string(cluster.path("p/c_evt_paused.sql")).unwrap();
     let edited = model.replace("b.timestamp", "CAST(to_uint256(b.timestamp) AS BIGINT)");
     cluster.write("p/c_evt_paused.sql", edited);
