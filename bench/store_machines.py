@@ -15,7 +15,7 @@ from botocore.config import Config
 from deployment import HTTP, until
 
 NAME, PORT = "store.test", 9000
-CLIENT = "10.77.0.1"
+CLIENT = "10.88.0.1"
 BUCKETS = ("data", "state")
 INSIDE = "REBUNDLE_BENCH_NAMESPACE"
 
@@ -46,7 +46,7 @@ class Machines(contextlib.ExitStack):
         self.servers: dict[int, subprocess.Popen[bytes]] = {}
 
     def address(self, machine: int) -> str:
-        return f"10.77.1.{machine + 1}"
+        return f"10.88.1.{machine + 1}"
 
     def start(self) -> None:
         every = range(self.count)

@@ -10,6 +10,14 @@ One machine has neither 800 slots nor a store of many machines, so it cannot say
 
 104 slots answer the third, and rehearse the first.
 
+The first run on 800 slots was not yet the whole job, which leaves these for a second:
+
+4. With all twelve models, 55 MB a bundle and filters on, is the slowest run settled within a tenth of the catalog's 176 s? Do hot bundles in pieces end the tail, and is no slot killed?
+5. Do an import of 2.3 TB and an index of 13 billion hashes end near the store's limit, when some of 250 machines are slow?
+
+One machine holds neither 2.3 TB nor a store that moves 20 GB/s. A smaller cluster would be bound by its store and not by the catalog, and so would not show whether the hot bundles fit beside the catalog's time.
+The smallest that does has 50 workers of 8 cores and 196 store machines of 4.
+
 ## Method
 
 [The commands](../bench/README.md#on-many-machines) rerun twelve mixed models at once under the standard faults, while one more user starts runs of 20 bundles. `sample.py` reads

@@ -176,6 +176,8 @@ def main() -> None:
     table(["Runs wait for", "Share"], ([it, f"{n / waits.total():.0%}"] for it, n in waits.items()))
     cores([it.until(end) for it in machines])
     stragglers(workers)
+    restarts = sum(it.gain("metrics", "worker_slot_restarts_total") for it in workers)
+    print(f"Slots killed: {restarts:.0f}")
 
 
 if __name__ == "__main__":

@@ -1,7 +1,6 @@
 """Moves files to and from a cluster's data bucket with curl, so that a machine needs no packages."""
 
 import json
-import os
 import random
 import socket
 import subprocess
@@ -36,10 +35,22 @@ class Bucket:
 
     def create(self, key: str) -> bool:
         """Makes an empty object, unless there is one."""
-        options = [("url", self._url(key)), ("request", "PUT"), ("data", "")]
-        options += [("header", "If-None-Match: *"), ("output", os.devnull)]
-        status = self._curl([*options, ("write-out", "%{http_code}")], "--retry 5")
-        return {"200": True, "412": False}[status]
+        options = [("request", "PUT"), ("data", ""), ("header", "If-None-Match: *")]
+        return {"200": True, "412": False}[self._status(key, options)]
+
+    def has(self, key: str) -> bool:
+        return {"200": True, "404": False}[self._status(key, [])]
+
+    def make(self) -> bool:
+        """Whether the bucket is there now."""
+        return self._status("", [("request", "PUT"), ("data", "")]) in {"200", "409"}
+
+    def _status(self, key: str, options: list[tuple[str, str]]) -> str:
+        # Into a file, since curl truncates its output before it tries again.
+        with tempfile.NamedTemporaryFile() as body:
+            options = [("url", self._url(key)), ("output", body.name), *options]
+            retries = "--retry 5 --retry-max-time 50 --retry-all-errors --max-time 20"
+            return self._curl([*options, ("write-out", "%{http_code}")], retries)
 
     def _url(self, key: str) -> str:
         return f"{self.store['endpoint'].rstrip('/')}/{self.store['bucket']}/{key}"
@@ -58,7 +69,7 @@ class Bucket:
             for option in [("url", self._url(key)), (direction, str(path))]
         ]
         if transfers:
-            retries = "--fail --fail-early --retry 5 --retry-all-errors"
+            retries = "--fail --fail-early --retry 5 --retry-all-errors --speed-time 20"
             self._curl(transfers, f"{retries} --parallel --parallel-max 8")
 
     def _curl(self, transfers: list[tuple[str, str]], flags: str) -> str:

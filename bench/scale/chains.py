@@ -6,14 +6,14 @@ chain has logs for the dozen decoders. With `--set`, it is ../history.py's, whic
 
 import argparse
 import gzip
-import heapq
 import json
 import os
 import random
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from itertools import takewhile
 from pathlib import Path
@@ -26,6 +26,8 @@ HOT_COST = 40
 HELPED_PARTS = 20
 SHARD = [sys.executable, str(Path(__file__).parent.parent / "shard.py")]
 ONE_THREAD = os.environ | {"POLARS_MAX_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+# Every machine reads the listing at once, and an object is on few of the store's.
+LISTING_COPIES = 16
 
 
 @dataclass
@@ -39,41 +41,62 @@ class Shard:
         return f"{place} --seed {options.seed} --mean-rows {options.mean_rows} {kind}".split()
 
 
-def dealt(options: argparse.Namespace, parts: int) -> list[list[Shard]]:
-    """The hot shards go first, each to the part with the least work."""
+def dealt(options: argparse.Namespace) -> list[list[Shard]]:
+    """The hot shards go first, each to the part with the least work of those that can hold one."""
     end = options.first_block + options.bundles * BUNDLE_BLOCKS
     step = options.shard_bundles * BUNDLE_BLOCKS
     every = [
         Shard(range(start, min(start + step, end)), index % options.hot_every == 0)
         for index, start in enumerate(range(options.first_block, end, step))
     ]
-    loads = [(0, it) for it in range(parts)]
-    hands: list[list[Shard]] = [[] for _ in range(parts)]
+    hands: list[list[Shard]] = [[] for _ in range(options.parts)]
+    loads = [0] * options.parts
     for shard in sorted(every, key=lambda shard: not shard.is_hot):
-        load, taker = loads[0]
-        heapq.heapreplace(loads, (load + options.shard_bundles + HOT_COST * shard.is_hot, taker))
+        takers = loads[: options.hot_parts] if shard.is_hot else loads
+        taker = takers.index(min(takers))
+        loads[taker] += options.shard_bundles + HOT_COST * shard.is_hot
         hands[taker].append(shard)
     return hands
 
 
-def shards(cluster: Cluster, options: argparse.Namespace) -> Iterator[Shard]:
-    """This part's, and with `--claims` those that a few other parts have not reached yet."""
-    part, parts = map(int, options.part.split("/"))
-    hands = dealt(options, parts)
+def each_shard(cluster: Cluster, options: argparse.Namespace, do: Callable[[Shard], None]) -> None:
+    """Each part has a thread. It does its own shards, and then some that others have not reached."""
+    hands = dealt(options)
 
     def claim(shard: Shard) -> bool:
         return cluster.bucket.create(f"claims/{options.claims}/{shard.blocks.start}")
 
-    if options.claims is None:
-        yield from hands[part]
-        return
-    yield from filter(claim, hands[part])
-    for hand in random.sample(hands, min(parts, HELPED_PARTS)):
-        yield from takewhile(claim, (it for it in reversed(hand) if not it.is_hot))
+    def shards(part: int) -> Iterator[Shard]:
+        yield from filter(claim, hands[part])
+        if part < options.hot_parts:
+            yield from filter(claim, (it for hand in hands for it in hand[1:] if it.is_hot))
+        for hand in random.sample(hands, min(options.parts, HELPED_PARTS)):
+            yield from takewhile(claim, (it for it in reversed(hand) if not it.is_hot))
+
+    def work(part: int) -> None:
+        for shard in shards(part):
+            try:
+                do(shard)
+            except subprocess.CalledProcessError as error:
+                failed.append(f"the shard at {shard.blocks.start} failed: {error}")
+
+    failed: list[str] = []
+    with ThreadPoolExecutor(len(options.own_parts)) as threads:
+        list(threads.map(work, options.own_parts))
+    if failed:
+        raise SystemExit("\n".join(failed))
+
+
+def answers_key(options: argparse.Namespace, shard: Shard) -> str:
+    return f"{options.prefix}/answers/{shard.blocks.start}.json"
 
 
 def generate(cluster: Cluster, options: argparse.Namespace) -> None:
+    """With new claims, a set's chain gets only the shards that it lacks."""
+
     def one(shard: Shard) -> None:
+        if options.set and cluster.bucket.has(answers_key(options, shard)):
+            return
         with tempfile.TemporaryDirectory() as folder:
             program = SHARD if options.set else ["rebundle"]
             command = [*program, "generate", folder, *shard.arguments(options)]
@@ -85,39 +108,44 @@ def generate(cluster: Cluster, options: argparse.Namespace) -> None:
             for last in [False, True]:
                 cluster.bucket.put(it for it in files.items() if ("/answers/" in it[0]) == last)
 
-    for shard in shards(cluster, options):
-        one(shard)
+    each_shard(cluster, options, one)
 
 
 def list_files(cluster: Cluster, options: argparse.Namespace) -> None:
     names = [function.stem for function in options.functions]
-    files = {it: list(cluster.files(f"{options.namespace}.{options.tag}_{it}")) for it in names}
-    cluster.bucket.write(f"checks/{options.tag}", gzip.compress(json.dumps(files).encode(), 1))
+    tables = [f"{options.namespace}.{options.tag}_{it}" for it in names]
+    with ThreadPoolExecutor() as threads:
+        files = dict(zip(names, threads.map(cluster.files, tables), strict=True))
+        listing = gzip.compress(json.dumps(files).encode(), 1)
+        keys = [f"checks/{options.tag}/{copy}" for copy in range(LISTING_COPIES)]
+        list(threads.map(lambda key: cluster.bucket.write(key, listing), keys))
     print(f"listed {sum(map(len, files.values()))} files")
 
 
 def check(cluster: Cluster, options: argparse.Namespace) -> None:
-    tables = json.loads(gzip.decompress(cluster.bucket.read(f"checks/{options.tag}")))
+    """Prints a line for each shard as it ends, so that a check which is stopped keeps its counts."""
+    listing = cluster.bucket.read(f"checks/{options.tag}/{random.randrange(LISTING_COPIES)}")
+    tables = json.loads(gzip.decompress(listing))
 
-    def one(shard: Shard) -> tuple[int, int]:
+    def one(shard: Shard) -> None:
         with tempfile.TemporaryDirectory() as folder:
             wanted = [
                 (key, Path(folder, name, str(first_block), f"{number}.parquet"))
-                for name, files in tables.items()
-                for number, (first_block, key) in enumerate(files)
-                if first_block in shard.blocks
+                for name, bundles in tables.items()
+                for first_block in shard.blocks[::BUNDLE_BLOCKS]
+                for number, key in enumerate(bundles.get(str(first_block), []))
             ]
             command = ["corvid-check", folder, *tables, *shard.arguments(options)]
             if options.set:
-                answers = f"{options.prefix}/answers/{shard.blocks.start}.json"
-                wanted.append((answers, Path(folder, "answers.json")))
+                wanted.append((answers_key(options, shard), Path(folder, "answers.json")))
                 command = [*SHARD, "check", folder]
             for made in {Path(folder, name) for name in tables} | {it.parent for _, it in wanted}:
                 made.mkdir(parents=True, exist_ok=True)
             cluster.bucket.get(wanted)
             lines = subprocess.check_output(command, env=ONE_THREAD, text=True)
+        jobs = len(tables) * len(shard.blocks) // BUNDLE_BLOCKS
         rows = sum(int(line.split()[1]) for line in lines.splitlines())
-        return len(tables) * len(shard.blocks) // BUNDLE_BLOCKS, rows
+        counts = {"shard": shard.blocks.start, "jobs": jobs, "rows": rows}
+        print(json.dumps(counts) + "\n", end="", flush=True)
 
-    right = list(map(one, shards(cluster, options)))
-    print(json.dumps({"jobs": sum(n for n, _ in right), "rows": sum(n for _, n in right)}))
+    each_shard(cluster, options, one)

@@ -3,7 +3,6 @@
 import json
 import subprocess
 import urllib.request
-from collections.abc import Iterator
 from pathlib import Path
 from ssl import create_default_context
 from typing import Any
@@ -24,14 +23,20 @@ class Cluster:
             raise SystemExit(f"`rebundle {arguments[0]}` exited {done.returncode}:\n{done.stderr}")
         return json.loads(done.stdout)
 
-    def files(self, table: str) -> Iterator[tuple[int, str]]:
-        """Each of a target's files, after the first block of its bundle."""
+    def get(self, role: str, path: str) -> bytes:
+        """From the active node of that role."""
         nodes = self.command("nodes")
-        (url,) = [node["url"] for node in nodes if node["role"] == "catalog" and node["active"]]
+        (url,) = [node["url"] for node in nodes if node["role"] == role and node["active"]]
         headers = {"Authorization": f"Bearer {self.connection['token']}"}
-        request = urllib.request.Request(f"{url}/api/v1/tables/{table}/files", headers=headers)
+        request = urllib.request.Request(url + path, headers=headers)
         trusted = create_default_context(cadata=self.connection.get("ca_certificate"))
         with urllib.request.urlopen(request, context=trusted) as reply:
-            for partition in json.load(reply)["content"]["target"]:
-                first_block = int(partition["job"].split(".")[1])
-                yield from ((first_block, file["key"]) for file in partition["files"])
+            return bytes(reply.read())
+
+    def files(self, table: str) -> dict[str, list[str]]:
+        """The keys of a target's files, by the first block of their bundle."""
+        reply = json.loads(self.get("catalog", f"/api/v1/tables/{table}/files"))
+        return {
+            partition["job"].split(".")[1]: [file["key"] for file in partition["files"]]
+            for partition in reply["content"]["target"]
+        }

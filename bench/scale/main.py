@@ -1,67 +1,195 @@
 """Times reruns on a cluster of many machines, and checks every bundle that they wrote.
 
-`ceiling`, `generate` and `check` are run on many machines at once, the last two once for each core,
-with its own `--part`. `rebundle` and `corvid-check` must be on the PATH.
+Every machine takes the same steps, and does what its role has to do in each. Begin a step when all
+have ended the last. `rebundle`, `minio` and curl must be on the PATH.
 """
 
 import argparse
 import json
 import os
+import signal
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
+import chains
+import timing
 from ceiling import bytes_per_second
-from chains import check, generate, list_files
-from cluster import Cluster
-from timing import run
+from fleet import Fleet, until
+
+BENCH = Path(__file__).resolve().parent.parent
+# The largest first, since a user gets three imports at once.
+SET_TABLES = ["traces", "logs", "transactions", "blocks"]
+LOST_REPLIES = "--drop-reply 0.02 --delay-reply 0.02 --duplicate-reply 0.02"
+STANDARD_FAULTS = f"{LOST_REPLIES} --requests-per-minute 350".split()
+SMALL_RUN_BUNDLES = range(5, 25)
+SMALL_FUNCTIONS = ["token_transfers", "erc20_transfers"]
+# On one machine at once. Making a hot bundle takes 25 GB of a worker's memory, and others up to 2.
+GENERATORS, CHECKERS = 4, 8
+Options = argparse.Namespace
 
 
-def ceiling(cluster: Cluster, options: argparse.Namespace) -> None:
-    rate = bytes_per_second(cluster.bucket, options.streams, options.seconds)
+def start(fleet: Fleet, options: Options) -> None:
+    fleet.start_store()
+    if fleet.own.role == "client":
+        fleet.init()
+    fleet.start_node(options.slots)
+    if fleet.own.role == "client":
+        workers, cluster = len(fleet.of("worker")), fleet.cluster()
+        until(lambda: sum(it["role"] == "worker" for it in cluster.command("nodes")) == workers)
+
+
+def ceiling(fleet: Fleet, _: Options) -> None:
+    rate = bytes_per_second(fleet.cluster().bucket, streams=32, seconds=22)
     print(json.dumps({"mb_per_second": round(rate / 1e6)}))
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--cluster", type=Path, default=os.environ.get("REBUNDLE_CLUSTER"))
-    commands = parser.add_subparsers(required=True)
+def in_parts(fleet: Fleet, options: Options, most: int) -> Options:
+    """A part for each core, to `most` a machine. Each worker's first part may get hot shards."""
+    machines = fleet.of("worker") + fleet.of("store")
+    owners = [it for core in range(most) for it in machines if core < it.cores]
+    options.parts, options.hot_parts = len(owners), len(fleet.of("worker"))
+    options.own_parts = [part for part, it in enumerate(owners) if it == fleet.own]
+    return options
 
-    def command(name: str, action: Any, text: str) -> argparse.ArgumentParser:
-        added = commands.add_parser(name, help=text)
-        added.set_defaults(action=action)
-        return added
 
-    probing = command("ceiling", ceiling, "measure the store with curl; add up the machines' rates")
-    generating = command("generate", generate, "write a part of the chain into the bucket")
-    running = command("run", run, "run functions at once, each into the table TAG_NAME")
-    listing = command("list", list_files, "put the names of those tables' files in the bucket")
-    checking = command("check", check, "compare a part of the listed tables with the oracle")
-    probing.add_argument("--streams", type=int, default=8)
-    probing.add_argument("--seconds", type=float, default=15)
-    running.add_argument("--blocks")
-    running.add_argument("--small", metavar="BLOCKS", help="meanwhile, time runs over these")
-    running.add_argument("--with-bug", action="store_true", help="leave rows for a rerun to fix")
-    for each in [running, listing, checking]:
-        each.add_argument("tag")
-    for each in [running, listing]:
-        each.add_argument("functions", type=Path, nargs="+", help="named as the oracle's are")
-        each.add_argument("--namespace", default="default")
-    for each in [generating, checking]:
-        each.add_argument("--seed", type=int, required=True)
-        each.add_argument("--bundles", type=int, required=True)
-        each.add_argument("--mean-rows", type=int, required=True)
-        each.add_argument("--set", help="a set such as `mixed`, in place of the dozen decoders")
-        each.add_argument("--first-block", type=int, default=0, help="a set's is 18000000 or later")
-        each.add_argument("--prefix", default="chain", help="where the chain is in the bucket")
-        each.add_argument("--shard-bundles", type=int, default=5)
-        each.add_argument("--hot-every", type=int, default=20, help="one shard in so many is hot")
-        each.add_argument("--part", default="0/1", help="I/N takes the Ith of N equal parts")
-        each.add_argument("--claims", help="a new word, under which parts help slower ones")
+def generate(fleet: Fleet, options: Options) -> None:
+    options.claims = f"generate/{options.claims}"
+    chains.generate(fleet.cluster(), in_parts(fleet, options, GENERATORS))
 
+
+def import_tables(fleet: Fleet, options: Options) -> None:
+    cluster, began = fleet.cluster(), time.monotonic()
+
+    def one(table: str) -> None:
+        folder = f"{options.prefix}/{table}" if options.set else options.prefix
+        cluster.command("import", f"{options.namespace}.{table}", f"s3://data/{folder}")
+        print(f"{table} after {time.monotonic() - began:.1f} s", flush=True)
+
+    with ThreadPoolExecutor(3) as threads:
+        list(threads.map(one, SET_TABLES if options.set else ["logs"]))
+
+
+def prepare(fleet: Fleet, options: Options) -> None:
+    """Until every function could start, and then until the workers have nothing left to inspect."""
+    cluster, began = fleet.cluster(), time.monotonic()
+
+    def one(function: Path) -> None:
+        into = ["--into", f"{options.tag}_{function.stem}", "--namespace", options.namespace]
+        cluster.command("run", str(function), *into, "--dry-run")
+        print(f"{function.stem} after {time.monotonic() - began:.1f} s", flush=True)
+
+    with ThreadPoolExecutor(len(options.functions)) as threads:
+        list(threads.map(one, options.functions))
+    until(lambda: b"\nrebundle_catalog_inspections 0\n" in cluster.get("catalog", "/metrics"))
+
+
+def run_with_bug(fleet: Fleet, options: Options) -> None:
+    fleet.cluster().command("faults", "--clear")
+    options.with_bug, options.small = True, None
+    save(fleet, "bug", timing.run(fleet.cluster(), options))
+
+
+def rerun(fleet: Fleet, options: Options) -> None:
+    fleet.cluster().command("faults", *STANDARD_FAULTS)
+    ends = (SMALL_RUN_BUNDLES.start, SMALL_RUN_BUNDLES.stop)
+    small = ":".join(str(options.first_block + it * chains.BUNDLE_BLOCKS) for it in ends)
+    options.with_bug, options.small = False, small
+    save(fleet, f"rerun-{options.tag}", timing.run(fleet.cluster(), options))
+    fleet.cluster().command("faults", "--clear")
+
+
+def save(fleet: Fleet, name: str, report: dict[str, object]) -> None:
+    (fleet.folder / f"{name}.json").write_text(json.dumps(report))
+    print(
+        json.dumps({key: it for key, it in report.items() if key not in ["progress", "requests"]})
+    )
+
+
+def check(fleet: Fleet, options: Options) -> None:
+    options.claims = f"check/{options.tag}/{options.claims}"
+    chains.check(fleet.cluster(), in_parts(fleet, options, CHECKERS))
+
+
+@dataclass
+class Step:
+    action: Callable[[Fleet, Options], None]
+    roles: list[str] | None
+    deadline_s: int
+
+
+STEPS = {
+    "start": Step(start, None, 180),
+    "ceiling": Step(ceiling, ["worker"], 60),
+    "generate": Step(generate, ["worker", "store"], 420),
+    "import": Step(import_tables, ["client"], 400),
+    "prepare": Step(prepare, ["client"], 240),
+    "bug": Step(run_with_bug, ["client"], 300),
+    "rerun": Step(rerun, ["client"], 400),
+    "list": Step(lambda fleet, it: chains.list_files(fleet.cluster(), it), ["client"], 90),
+    "check": Step(check, ["worker", "store"], 300),
+    "stop": Step(lambda fleet, _: fleet.stop(), None, 60),
+}
+
+
+def end_after(seconds: int) -> None:
+    """Ends this process and its commands then, but not the servers."""
+
+    def end(*_: object) -> None:
+        print(f"not done after {seconds} s", file=sys.stderr, flush=True)
+        os.killpg(os.getpid(), signal.SIGKILL)
+
+    if os.getpgrp() != os.getpid():
+        os.setpgrp()
+    signal.signal(signal.SIGALRM, end)
+    signal.alarm(seconds)
+
+
+def arguments() -> Options:
+    formatter = argparse.ArgumentDefaultsHelpFormatter
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=formatter)
+    add = parser.add_argument
+    add("step", choices=STEPS)
+    add("--machines", type=Path, required=True, help="a line for each: host, role and cores")
+    add("--index", type=int, required=True, help="this machine's line, from 0")
+    add("--folder", type=Path, required=True, help="for data and logs; the same on every store")
+    add("--deadline", type=int, help="seconds, in place of the step's own")
+    add("--slots", type=int, default=16, help="on each worker")
+    add("--tag", default="full", help="begins the tables' names")
+    add("--claims", default="first", help="a new word repeats `generate` or `check`")
+    add("--set", default="mixed", help="of functions; or nothing, for the dozen decoders")
+    add("--seed", type=int, default=70241, help="of the chain")
+    add("--bundles", type=int, default=42_000, help="from the first")
+    add("--blocks", help="to rerun, as A:B, in place of all")
+    add("--mean-rows", type=int, default=230_000, help="logs in a bundle")
+    add("--shard-bundles", type=int, default=5, help="made and checked together")
+    add("--hot-every", type=int, default=132, help="one shard in so many has a hot bundle")
     options = parser.parse_args()
-    if options.cluster is None:
-        parser.error("name the connection file with --cluster or REBUNDLE_CLUSTER")
-    options.action(Cluster(options.cluster), options)
+    decoders = [*BENCH.parent.glob("examples/*_swaps.sql"), *BENCH.glob("dozen/*.sql")]
+    decoders.append(BENCH.parent / "examples/erc20_transfers.sql")
+    functions = BENCH.glob(f"{options.set}/*.sql") if options.set else decoders
+    # The first is also the small runs'.
+    options.functions = sorted(functions, key=lambda it: (it.stem not in SMALL_FUNCTIONS, it))
+    options.first_block = 18_000_000 if options.set else 0
+    options.prefix = options.namespace = "chain"
+    return options
+
+
+def main() -> None:
+    options = arguments()
+    step, temporary = STEPS[options.step], options.folder / "tmp"
+    temporary.mkdir(parents=True, exist_ok=True)
+    os.environ["TMPDIR"] = tempfile.tempdir = str(temporary)
+    fleet = Fleet(options.machines, options.index, options.folder, os.environ["FLEET_SECRET"])
+    if step.roles is None or fleet.own.role in step.roles:
+        began = time.monotonic()
+        end_after(options.deadline or step.deadline_s)
+        step.action(fleet, options)
+        print(f"{options.step}: {time.monotonic() - began:.0f} s", file=sys.stderr)
 
 
 if __name__ == "__main__":

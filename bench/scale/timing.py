@@ -2,7 +2,7 @@
 
 import argparse
 import contextlib
-import json
+import sys
 import tempfile
 import time
 import uuid
@@ -17,6 +17,7 @@ from cluster import Cluster
 
 SMALL_RUN_PAUSE_S = 8
 PROGRESS_PAUSE_S = 0.5
+PRINTED_EVERY = 10
 PROBE_BYTES = 1 << 20
 
 Request = tuple[Callable[[], object], float]
@@ -70,10 +71,12 @@ def progress(cluster: Cluster, prefix: str, ended: Event) -> list[tuple[float, i
         committed = sum(run["counts"]["committed"] for run in runs)
         waits = [run["waiting_for"] or "nothing" for run in runs if not run["ended_at"]]
         samples.append((round(time.monotonic() - began, 1), committed, waits))
+        if len(samples) % PRINTED_EVERY == 0:
+            print(samples[-1][0], committed, *sorted(set(waits)), file=sys.stderr, flush=True)
     return samples
 
 
-def run(cluster: Cluster, options: argparse.Namespace) -> None:
+def run(cluster: Cluster, options: argparse.Namespace) -> dict[str, Any]:
     prefix = uuid.uuid4().hex[:8]
     common = ["--namespace", options.namespace, *["--allow-shrink"] * options.with_bug]
     common += ["--blocks", options.blocks] if options.blocks else []
@@ -111,4 +114,4 @@ def run(cluster: Cluster, options: argparse.Namespace) -> None:
         report[field] = sum(run["work"][field] for run in runs)
     report["longest_unresolved_ms"] = max(run["work"]["longest_unresolved_ms"] for run in runs)
     report["requests"] = {name: it.result() for name, it in requests.items()}
-    print(json.dumps(report | {"progress": watching.result()}))
+    return report | {"progress": watching.result()}
