@@ -14,7 +14,7 @@ use rebundle_model::catalog_link::Commit;
 use rebundle_model::connection::KeyPair;
 use rebundle_model::inspection::Question;
 use rebundle_model::inspection_link::{
-    Asker, Encoded, InspectJob, InspectReply, InspectRequest, InspectionId,
+    Asker, Encoded, InspectJob, InspectReply, InspectRequest, InspectionId, Work,
 };
 use rebundle_node::link::{Link, Sender};
 use tokio::sync::{oneshot, watch};
@@ -106,6 +106,7 @@ impl Inspector {
         asker: Asker,
         question: Q,
     ) -> Result<Q::Facts> {
+        let work = Work::of(&question);
         let question = spawn_blocking(|| Encoded::new(&question.into())).await.map_err(stopped)?;
         if question.bytes() > MAX_QUESTION_BYTES {
             let (size, limit) = (question.bytes() >> 20, MAX_QUESTION_BYTES >> 20);
@@ -116,7 +117,7 @@ impl Inspector {
             (Asked(self, InspectionId(Uuid::new_v4())), oneshot::channel());
         {
             let mut desk = self.0.lock();
-            let job = InspectJob { id: asked.1, asker, keys, question };
+            let job = InspectJob { id: asked.1, asker, keys, question, work };
             let requests = desk.inspections.ask(job, waiter);
             desk.send(requests);
         }

@@ -37,6 +37,16 @@ use crate::{BlockSet, BundleSet, Problem};
 
 pub trait Question: Into<Inspection> + Send + 'static {
     type Facts: Serialize + DeserializeOwned + Send + 'static;
+
+    /// See [`Work::bytes`](crate::inspection_link::Work::bytes).
+    fn bytes(&self) -> u64 {
+        0
+    }
+}
+
+/// A user may claim any sizes.
+fn total(sizes: impl Iterator<Item = u64>) -> u64 {
+    sizes.fold(0, u64::saturating_add)
 }
 
 #[derive(Clone, Debug, From, Serialize, Deserialize)]
@@ -139,6 +149,10 @@ pub struct FindChecksums {
 impl Question for FindChecksums {
     /// Those that could be read, with their checksums.
     type Facts = Vec<SourceFile>;
+
+    fn bytes(&self) -> u64 {
+        total(self.files.iter().map(|it| it.bytes))
+    }
 }
 
 /// Stores the [filter](crate::layout::filter) of each of these files of an import.
@@ -151,6 +165,10 @@ pub struct WriteFilters {
 impl Question for WriteFilters {
     /// The keys of the files that cannot be read.
     type Facts = Vec<String>;
+
+    fn bytes(&self) -> u64 {
+        total(self.files.iter().map(|it| it.bytes))
+    }
 }
 
 /// One of several things that a question asks about, whose fact comes under its key.
@@ -183,6 +201,10 @@ pub struct CheckFiles {
 impl Question for CheckFiles {
     /// By key.
     type Facts = BTreeMap<String, Condition>;
+
+    fn bytes(&self) -> u64 {
+        total(self.files.iter().map(|it| it.bytes))
+    }
 }
 
 /// Reads the footers of a source's files.

@@ -15,6 +15,7 @@ use uuid::Uuid;
 
 use crate::catalog_link::Commit;
 use crate::connection::KeyPair;
+use crate::inspection::Question;
 use crate::{JobId, Problem, RunId, UserName};
 
 /// One question, whatever the number of attempts. No other has it, even of another catalog.
@@ -72,6 +73,22 @@ pub struct InspectJob {
     pub keys: Option<KeyPair>,
     /// An [`Inspection`](crate::inspection::Inspection).
     pub question: Encoded,
+    pub work: Work,
+}
+
+/// What the scheduler knows of a question, to tell when it is late.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Work {
+    /// Questions of one kind take about as long for each byte.
+    pub kind: String,
+    /// Those of its files. It is 0 for a kind whose questions are all about as large.
+    pub bytes: u64,
+}
+
+impl Work {
+    pub fn of<Q: Question>(question: &Q) -> Self {
+        Self { kind: std::any::type_name::<Q>().into(), bytes: question.bytes() }
+    }
 }
 
 /// What the catalog says.

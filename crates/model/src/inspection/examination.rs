@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Question;
+use super::{Question, total};
 use crate::api::drafts::DraftOptions;
 use crate::api::tables::Import;
 use crate::census::RowCounts;
@@ -46,6 +46,10 @@ pub struct ExamineFiles {
 
 impl Question for ExamineFiles {
     type Facts = Vec<(FileFacts, RowFacts)>;
+
+    fn bytes(&self) -> u64 {
+        total(self.files.iter().map(|it| it.bytes))
+    }
 }
 
 /// What a draft and the check of a version need of one file.

@@ -263,6 +263,30 @@ fn an_import_whose_process_keeps_dying_is_refused_and_changes_nothing() {
 }
 
 #[test]
+fn a_worker_that_is_stuck_holds_up_no_import() {
+    let layout = Layout {
+        schedulers: 1,
+        catalogs: 1,
+        workers: 2,
+        slots: 1,
+        private_state: true,
+        store: None,
+    };
+    let cluster = Deployment::start(Shell::default(), layout, |_| ());
+    cluster.import_numbers("numbers", 0..3);
+    copy_numbers_to_the_store(&cluster);
+    cluster.node("worker-2").kill();
+    let (import, process) = begin(&cluster, "import placed s3://rebundle/in");
+    signal(process, Signal::STOP);
+    cluster.node("worker-2").start();
+    import.finish().exits(0);
+    assert_eq!(cluster.numbers("placed"), numbers(0..3, |n| n));
+    eventually("the loser is stopped", || (!is_alive(process)).then_some(()).ok_or(process));
+    // Or else the frozen process was only given up for its silence.
+    assert!(!cluster.node("worker-1").log().contains("an inspection failed"));
+}
+
+#[test]
 fn an_interrupted_command_ends_its_inspection() {
     let cluster = deployment(0);
     let (publish, process) = begin(&cluster, "publish next --as live");

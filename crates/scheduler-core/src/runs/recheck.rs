@@ -165,7 +165,8 @@ impl Scheduler {
             reading.insert(inspection, (bundle, made));
         }
         let (asker, question) = (Asker::User(run.header.user.clone()), Encoded::new(&question));
-        let job = InspectJob { id: inspection, asker, keys: None, question };
+        let job =
+            InspectJob { id: inspection, asker, keys: None, question, work: Default::default() };
         self.on_inspect_request(InspectRequest::Ask(job));
     }
 

@@ -172,7 +172,13 @@ impl Scheduler {
             job.review = Review::Asked(inspection);
             run.reviews.insert(inspection, bundle);
             let (asker, question) = (Asker::Run(id.clone()), Encoded::new(&run.question(bundle)));
-            let job = InspectJob { id: inspection, asker, keys: None, question };
+            let job = InspectJob {
+                id: inspection,
+                asker,
+                keys: None,
+                question,
+                work: Default::default(),
+            };
             self.on_inspect_request(InspectRequest::Ask(job));
         }
         self.save_job(id, bundle);

@@ -4,6 +4,11 @@
 //! never wait for each other, and a commit's check cannot be stuck behind the run that needs it.
 //!
 //! Nothing here is stored. A lease lasts as long as the connection that it was given on.
+//!
+//! A [late](lateness) inspection is leased to another worker too. The first answer counts, and the other
+//! attempts are stopped. So no slow or frozen worker holds up its asker.
+
+mod lateness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +19,7 @@ use rebundle_model::inspection_link::{
 use rebundle_model::worker_link::ToWorker;
 use rebundle_model::{Problem, ProblemKind, TaskId, Tick, WorkerId};
 
+use self::lateness::Peers;
 use super::fleet::Worker;
 use crate::run::Run;
 use crate::{Action, LinkId, Scheduler};
@@ -27,14 +33,19 @@ const MAX_FAILURES: usize = 3;
 /// A worker that fails is the first to be free again, so it rests: twice as long after each failure in a row.
 const FIRST_REST: Duration = Duration::from_millis(50);
 const LONGEST_REST: Duration = Duration::from_secs(30);
+/// A backup waits for a place that its asker has no other use for, until it is so many times late.
+const OVERDUE: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Inspections {
     jobs: BTreeMap<InspectionId, Job>,
-    /// The jobs that have no lease, by their turn. No asker's set is empty.
-    waiting: BTreeMap<Asker, BTreeSet<(u64, InspectionId)>>,
+    /// The jobs that have no lease or only late ones. No asker's set is empty.
+    waiting: BTreeMap<Asker, BTreeSet<Turn>>,
     leases: BTreeMap<TaskId, Lease>,
     rests: BTreeMap<WorkerId, Rest>,
+    peers: Peers,
+    /// The workers that have been late since their last answer. They are the last to get a lease.
+    laggards: BTreeSet<WorkerId>,
     /// Something has happened that may allow another lease.
     has_changed: bool,
     /// What the catalog was last told. None while there is no link.
@@ -43,10 +54,20 @@ pub(crate) struct Inspections {
 
 struct Job {
     asked: InspectJob,
-    turn: u64,
+    serial: u64,
+    /// Oldest first, and each on another worker.
+    leases: Vec<TaskId>,
     failures: usize,
     /// It waits for another worker than these, while there is one.
     failed_on: BTreeSet<WorkerId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    /// It is a backup that lets all other jobs go first.
+    can_wait: bool,
+    serial: u64,
+    job: InspectionId,
 }
 
 #[derive(Default)]
@@ -58,29 +79,46 @@ struct Rest {
 struct Lease {
     job: InspectionId,
     link: LinkId,
+    /// On the scheduler's `awake` clock.
+    began: Tick,
 }
 
 impl Inspections {
     pub fn unleased(&self) -> u64 {
-        self.waiting.values().map(|jobs| jobs.len() as u64).sum()
+        self.jobs.values().filter(|job| job.leases.is_empty()).count() as u64
     }
 
     pub fn is_linked(&self) -> bool {
         self.had_workers.is_some()
     }
 
-    fn enqueue(&mut self, id: InspectionId) {
-        let Job { asked, turn, .. } = &self.jobs[&id];
-        self.waiting.entry(asked.asker.clone()).or_default().insert((*turn, id));
+    fn enqueue(&mut self, id: InspectionId, can_wait: bool) {
+        self.dequeue(id);
+        let Job { asked, serial, .. } = &self.jobs[&id];
+        let turn = Turn { can_wait, serial: *serial, job: id };
+        self.waiting.entry(asked.asker.clone()).or_default().insert(turn);
     }
 
     fn dequeue(&mut self, id: InspectionId) {
-        let Some(Job { asked, turn, .. }) = self.jobs.get(&id) else { return };
+        let Some(Job { asked, serial, .. }) = self.jobs.get(&id) else { return };
         let Some(queue) = self.waiting.get_mut(&asked.asker) else { return };
-        queue.remove(&(*turn, id));
+        for can_wait in [false, true] {
+            queue.remove(&Turn { can_wait, serial: *serial, job: id });
+        }
         if queue.is_empty() {
             self.waiting.remove(&asked.asker);
         }
+    }
+
+    /// A job that is left without a lease waits for another.
+    fn end_lease(&mut self, task: TaskId) -> Lease {
+        let lease = self.leases.remove(&task).expect("it was leased");
+        let job = self.jobs.get_mut(&lease.job).expect("a lease ends with its job");
+        job.leases.retain(|it| *it != task);
+        if job.leases.is_empty() {
+            self.enqueue(lease.job, false);
+        }
+        lease
     }
 }
 
@@ -98,18 +136,20 @@ impl Scheduler {
         match request {
             InspectRequest::Ask(asked) if self.inspections.jobs.contains_key(&asked.id) => {}
             InspectRequest::Ask(asked) => {
-                let (id, turn) = (asked.id, self.next_serial());
-                self.inspections
-                    .jobs
-                    .insert(id, Job { asked, turn, failures: 0, failed_on: BTreeSet::new() });
-                self.inspections.enqueue(id);
+                let (id, serial) = (asked.id, self.next_serial());
+                self.inspections.peers.add(&asked);
+                let job = Job {
+                    asked,
+                    serial,
+                    leases: Vec::new(),
+                    failures: 0,
+                    failed_on: BTreeSet::new(),
+                };
+                self.inspections.jobs.insert(id, job);
+                self.inspections.enqueue(id, false);
             }
             InspectRequest::Prepared(jobs) => self.on_prepared(jobs),
-            InspectRequest::Withdraw(id) => {
-                self.inspections.dequeue(id);
-                self.inspections.jobs.remove(&id);
-                self.revoke_unwanted_inspections();
-            }
+            InspectRequest::Withdraw(id) => self.close_inspection(id),
         }
     }
 
@@ -142,30 +182,38 @@ impl Scheduler {
         self.give_up_on_kept_files();
         for id in Vec::from_iter(self.inspections.jobs.keys().copied()) {
             if !self.runs.values().any(|run| run.awaits_inspection(&id)) {
-                self.inspections.dequeue(id);
-                self.inspections.jobs.remove(&id);
+                self.close_inspection(id);
             }
         }
-        self.revoke_unwanted_inspections();
     }
 
-    fn revoke_unwanted_inspections(&mut self) {
-        let Inspections { jobs, leases, .. } = &mut self.inspections;
-        for (task, Lease { link, .. }) in leases.extract_if(.., |_, it| !jobs.contains_key(&it.job))
-        {
+    /// Forgets it, and stops whoever is still on it.
+    fn close_inspection(&mut self, id: InspectionId) {
+        self.inspections.dequeue(id);
+        let Some(job) = self.inspections.jobs.remove(&id) else { return };
+        self.inspections.peers.remove(&job.asked);
+        for task in job.leases {
+            let Lease { link, .. } = self.inspections.leases.remove(&task).expect("it was leased");
             self.out.act(Action::ToWorker { link, message: ToWorker::StopInspecting(task) });
         }
     }
 
     pub(super) fn on_inspected(&mut self, link: LinkId, task: TaskId, inspected: Inspected) {
-        let mut own = self.inspections.leases.extract_if(task..=task, |_, it| it.link == link);
-        let Some((_, Lease { job: id, .. })) = own.next() else { return };
-        drop(own);
+        if self.inspections.leases.get(&task).is_none_or(|it| it.link != link) {
+            return;
+        }
+        let Lease { job: id, began, .. } = self.inspections.end_lease(task);
         self.inspections.has_changed = true;
         let worker = self.fleet.links[&link];
         match &inspected {
             Inspected::Answered(facts) if !facts.as_ref().is_err_and(is_unavailable) => {
-                self.inspections.rests.remove(&worker);
+                let Inspections { jobs, rests, peers, laggards, .. } = &mut self.inspections;
+                rests.remove(&worker);
+                let (asked, took) = (&jobs[&id].asked, self.awake - began);
+                if took < peers.patience(asked, 1) {
+                    laggards.remove(&worker);
+                }
+                peers.note_answer(asked, took);
             }
             Inspected::Answered(_) | Inspected::Crashed(_) | Inspected::Unfit(_) => {
                 self.note_failure_of(id, worker);
@@ -192,10 +240,10 @@ impl Scheduler {
                 .jobs
                 .entry(id)
                 .and_modify(|job| job.failures = job.failures.min(MAX_FAILURES - 1));
-            self.inspections.enqueue(id);
         } else {
-            self.inspections.jobs.remove(&id);
-            match run.map(|run| (run.id().clone(), run.reviews.contains_key(&id))) {
+            let run = run.map(|run| (run.id().clone(), run.reviews.contains_key(&id)));
+            self.close_inspection(id);
+            match run {
                 Some((run, true)) => {
                     self.for_run(run.clone(), |it| it.on_reviewed(&run, id, facts))
                 }
@@ -219,18 +267,36 @@ impl Scheduler {
     /// Takes back the leases of workers that have gone or are leaving. That uses up no retry.
     pub(crate) fn sweep_inspections(&mut self) {
         let fleet = &self.fleet;
-        let is_lost = |_: &TaskId, lease: &mut Lease| {
+        let is_lost = |lease: &Lease| {
             fleet.worker_on(lease.link).is_none_or(|worker| fleet.workers[&worker].draining)
         };
-        for (_, lease) in Vec::from_iter(self.inspections.leases.extract_if(.., is_lost)) {
-            self.inspections.enqueue(lease.job);
+        let lost = self.inspections.leases.iter().filter(|(_, lease)| is_lost(lease));
+        for task in Vec::from_iter(lost.map(|(task, _)| *task)) {
+            self.inspections.end_lease(task);
         }
+        self.enqueue_late_inspections();
+        self.inspections.laggards.retain(|worker| self.fleet.workers.contains_key(worker));
         self.inspections.rests.retain(|worker, _| self.fleet.workers.contains_key(worker));
         // A worker may have come or rested, too.
         self.inspections.has_changed = true;
         if self.inspections.had_workers.is_some_and(|had| had != self.has_inspectors()) {
             self.report_inspectors();
         }
+    }
+
+    fn enqueue_late_inspections(&mut self) {
+        let Inspections { jobs, leases, peers, laggards, .. } = &mut self.inspections;
+        let mut late = Vec::new();
+        for (task, lease) in leases {
+            let job = &jobs[&lease.job];
+            let (age, patience) =
+                (self.awake - lease.began, peers.patience(&job.asked, job.leases.len()));
+            if age >= patience && job.leases.last() == Some(task) {
+                laggards.insert(self.fleet.links[&lease.link]);
+                late.push((lease.job, age < patience.saturating_mul(OVERDUE)));
+            }
+        }
+        late.into_iter().for_each(|(id, can_wait)| self.inspections.enqueue(id, can_wait));
     }
 
     pub(crate) fn dispatch_inspections(&mut self) {
@@ -240,8 +306,9 @@ impl Scheduler {
         for of_runs in [true, false] {
             while let Some(lease) = self.next_inspection(of_runs) {
                 let task = TaskId { epoch: self.epoch, serial: self.next_serial() };
-                let job = self.inspections.jobs[&lease.job].asked.clone();
-                let message = ToWorker::Inspect(task, job);
+                let job = self.inspections.jobs.get_mut(&lease.job).expect("it was waiting");
+                job.leases.push(task);
+                let message = ToWorker::Inspect(task, job.asked.clone());
                 self.out.act(Action::ToWorker { link: lease.link, message });
                 self.inspections.dequeue(lease.job);
                 self.inspections.leases.insert(task, lease);
@@ -249,16 +316,16 @@ impl Scheduler {
         }
     }
 
-    /// The oldest job of the asker who has the fewest leases, on the least busy worker.
+    /// The oldest job of the asker who has the fewest leases, on the least busy worker that is no laggard.
     fn next_inspection(&self, of_runs: bool) -> Option<Lease> {
-        let Inspections { jobs, waiting, leases, rests, .. } = &self.inspections;
+        let Inspections { jobs, waiting, leases, rests, laggards, .. } = &self.inspections;
         let competes = |asker: &Asker| asker.is_a_run() == of_runs;
         let mut askers = Vec::from_iter(waiting.iter().filter(|(asker, _)| competes(asker)));
         if askers.is_empty() {
             return None;
         }
         let (mut by_asker, mut by_link) = (BTreeMap::<_, usize>::new(), BTreeMap::new());
-        for Lease { job, link } in leases.values() {
+        for Lease { job, link, .. } in leases.values() {
             let asker = &jobs[job].asked.asker;
             if competes(asker) {
                 *by_asker.entry(asker).or_default() += 1;
@@ -271,18 +338,29 @@ impl Scheduler {
             let link = worker.link.filter(|_| all_rest || !is_resting(*id))?;
             let taken = by_link.get(&link).copied().unwrap_or(0);
             let free = worker.inspection_places().saturating_sub(taken);
-            (free > 0).then_some((id, link, free, (taken, worker.computing())))
+            (free > 0).then_some((
+                id,
+                link,
+                free,
+                (laggards.contains(id), taken, worker.computing()),
+            ))
         });
         let free: usize = with_room.clone().take(2).map(|(_, _, free, _)| free).sum();
         // The last place is kept for somebody who has none.
         askers.retain(|(asker, _)| free > usize::from(!of_runs && by_asker.contains_key(asker)));
         askers.sort_by_key(|(asker, queue)| (by_asker.get(asker), queue.first()));
-        askers.into_iter().flat_map(|(_, queue)| queue).find_map(|&(_, id)| {
+        askers.into_iter().flat_map(|(_, queue)| queue).find_map(|&Turn { job: id, .. }| {
             let job = &jobs[&id];
             let takes_any = !self.has_untried_inspector(job);
-            let suits =
-                with_room.clone().filter(|(id, ..)| takes_any || !job.failed_on.contains(id));
-            suits.min_by_key(|(.., load)| *load).map(|(_, link, ..)| Lease { job: id, link })
+            let suits = with_room.clone().filter(|(id, link, ..)| {
+                (takes_any || !job.failed_on.contains(id))
+                    && job.leases.iter().all(|task| leases[task].link != *link)
+            });
+            suits.min_by_key(|(.., load)| *load).map(|(_, link, ..)| Lease {
+                job: id,
+                link,
+                began: self.awake,
+            })
         })
     }
 }

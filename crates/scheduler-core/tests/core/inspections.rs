@@ -1,7 +1,7 @@
 //! Who gets a worker's places for inspections, and what becomes of the answers.
 
 use rebundle_model::inspection_link::{
-    Asker, Encoded, InspectJob, InspectReply, InspectRequest, Inspected, InspectionId,
+    Asker, Encoded, InspectJob, InspectReply, InspectRequest, Inspected, InspectionId, Work,
 };
 use rebundle_model::time::Now;
 use rebundle_model::worker_link::{Hello, ToScheduler, ToWorker};
@@ -16,6 +16,7 @@ struct Scene {
     /// The workers that send heartbeats.
     beating: Vec<LinkId>,
     leases: Vec<(u128, LinkId, TaskId)>,
+    stopped: Vec<TaskId>,
     answers: Vec<(u128, Result<Encoded, Problem>)>,
 }
 
@@ -23,9 +24,28 @@ impl Scene {
     fn new() -> Self {
         let now = Now::default();
         let scheduler = Scheduler::recover(Config::default(), Epoch(1), now, vec![]).unwrap();
-        let mut scene = Self { scheduler, now, beating: vec![], leases: vec![], answers: vec![] };
+        let mut scene = Self {
+            scheduler,
+            now,
+            beating: vec![],
+            leases: vec![],
+            stopped: vec![],
+            answers: vec![],
+        };
         scene.join(1);
         scene
+    }
+
+    /// They all stay connected.
+    fn with_workers(count: u64) -> Self {
+        let mut scene = Self::new();
+        (2..=count).for_each(|worker| scene.join(worker));
+        scene.beating = (1..=count).map(LinkId).collect();
+        scene
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        (0..seconds * 4).for_each(|_| self.step(Event::Tick));
     }
 
     fn step(&mut self, event: Event) {
@@ -36,6 +56,9 @@ impl Scene {
             match action {
                 Action::ToWorker { link, message: ToWorker::Inspect(task, job) } => {
                     self.leases.push((job.id.0.as_u128(), link, task));
+                }
+                Action::ToWorker { message: ToWorker::StopInspecting(task), .. } => {
+                    self.stopped.push(task);
                 }
                 Action::Inspected(InspectReply::Facts(id, facts)) => {
                     self.answers.push((id.0.as_u128(), facts));
@@ -53,9 +76,18 @@ impl Scene {
     }
 
     fn ask(&mut self, asker: &Asker, numbers: impl IntoIterator<Item = u128>) {
+        self.ask_for(0, asker, numbers);
+    }
+
+    fn ask_for(&mut self, bytes: u64, asker: &Asker, numbers: impl IntoIterator<Item = u128>) {
         for id in numbers.into_iter().map(Uuid::from_u128).map(InspectionId) {
-            let job =
-                InspectJob { id, asker: asker.clone(), keys: None, question: Encoded::new(&()) };
+            let job = InspectJob {
+                id,
+                asker: asker.clone(),
+                keys: None,
+                question: Encoded::new(&()),
+                work: Work { bytes, ..Work::default() },
+            };
             self.step(Event::Inspect(InspectRequest::Ask(job)));
         }
     }
@@ -159,4 +191,85 @@ fn a_question_fails_once_no_worker_is_fit_for_it() {
     scene.ask(&user("ann"), [7]);
     (0..4).for_each(|lease| scene.end(lease, Inspected::Unfit(problem.clone())));
     assert_eq!((scene.leased(), scene.answers), (vec![7; 4], vec![(7, Err(problem))]));
+}
+
+#[test]
+fn a_late_question_is_backed_up_and_only_the_first_answer_counts() {
+    for (winner, loser) in [(1, 0), (0, 1)] {
+        let mut scene = Scene::with_workers(2);
+        scene.ask(&user("ann"), [7]);
+        scene.wait(60);
+        assert_eq!(scene.leased(), [7, 7], "no worker has it twice");
+        assert_eq!(scene.scheduler.waiting_tasks(scene.now), 0);
+        scene.answer(winner, "first");
+        scene.answer(loser, "second");
+        assert_eq!(scene.answers, [(7, Ok(Encoded::new(&"first")))]);
+        assert_eq!(scene.stopped, [scene.leases[loser].2]);
+    }
+}
+
+#[test]
+fn a_late_backup_is_backed_up_too_but_ever_later() {
+    let mut scene = Scene::with_workers(10);
+    scene.ask(&run("r"), [7]);
+    scene.wait(60);
+    assert_eq!(scene.leased(), [7; 4]);
+}
+
+#[test]
+fn a_worker_that_never_answers_holds_up_no_question_and_gets_no_later_one() {
+    let mut scene = Scene::with_workers(4);
+    scene.ask(&user("ann"), 0..6);
+    let mut seen = 0;
+    for _ in 0..20 {
+        while seen < scene.leases.len() {
+            if scene.leases[seen].1 != LinkId(1) {
+                scene.answer(seen, "");
+            }
+            seen += 1;
+        }
+        scene.wait(1);
+    }
+    assert_eq!((scene.answers.len(), scene.leases.len(), scene.stopped.len()), (6, 8, 2));
+    scene.ask(&user("ann"), 10..13);
+    assert!(scene.leases[8..].iter().all(|(_, link, _)| *link != LinkId(1)));
+}
+
+#[test]
+fn questions_that_are_all_slow_or_large_are_not_backed_up() {
+    let mut scene = Scene::with_workers(20);
+    scene.ask(&user("ann"), 0..10);
+    scene.wait(15);
+    (0..9).for_each(|lease| scene.answer(lease, ""));
+    scene.ask_for(4 << 30, &user("bob"), [10]);
+    scene.wait(20);
+    assert_eq!(scene.leased(), Vec::from_iter(0..=10));
+}
+
+#[test]
+fn a_backup_lets_its_askers_other_questions_go_first_but_not_for_ever() {
+    let mut scene = Scene::with_workers(2);
+    scene.ask(&run("r"), 0..4);
+    let mut next = 1;
+    while scene.leased().iter().filter(|it| **it == 0).count() == 1 {
+        assert!(next < 200, "it is never backed up");
+        scene.ask(&run("r"), [next as u128 + 3]);
+        scene.answer(next, "");
+        next += 1;
+    }
+    assert!(next > 30, "it went before {next}");
+}
+
+#[test]
+fn a_backup_that_fails_leaves_the_first_attempt_to_answer() {
+    let mut scene = Scene::with_workers(2);
+    scene.ask(&user("ann"), [7]);
+    scene.wait(3);
+    scene.end(1, Inspected::Crashed(Problem::invalid("out of memory")));
+    scene.wait(60);
+    scene.answer(0, "first");
+    assert_eq!(
+        (scene.leased(), scene.answers),
+        (vec![7; 2], vec![(7, Ok(Encoded::new(&"first")))])
+    );
 }

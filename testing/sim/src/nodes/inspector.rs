@@ -65,7 +65,13 @@ impl Inspector {
         let user = Asker::User(name.parse().expect("it is a name"));
         let run = Asker::Run(name.parse().expect("it is an ID"));
         let asker = env.dice.pick(&[user, run, Asker::SlowFiles]);
-        let job = InspectJob { id, asker, keys: None, question: Encoded::new(&(id, is_deadly)) };
+        let job = InspectJob {
+            id,
+            asker,
+            keys: None,
+            question: Encoded::new(&(id, is_deadly)),
+            work: Default::default(),
+        };
         send(env, pid, self.0.ask(job, is_deadly));
         let gives_up = env.dice.chance(0.2).then_some(Step::GiveUp(id));
         for step in gives_up.into_iter().chain([Step::Ask]) {
