@@ -158,7 +158,8 @@ impl State {
 
     /// One durable moment, no older than the call, for several reads that must agree.
     pub async fn snapshot(&self) -> Result<Snapshot, Ended> {
-        self.reader.snapshot().await
+        let before_group = self.progress.before_group.lock().clone();
+        self.reader.snapshot(before_group).await
     }
 
     /// Halts the node over a record that was read here and makes no sense.

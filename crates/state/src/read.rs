@@ -65,11 +65,13 @@ impl Reader {
         Self { guard, gets: Arc::new(Semaphore::new(GETS_AT_ONCE)) }
     }
 
-    pub async fn snapshot(&self) -> Result<Snapshot, Ended> {
+    /// While the write in flight is not durable, the state `before` it will do, and needs no wait.
+    pub async fn snapshot(&self, before: Option<Arc<DbSnapshot>>) -> Result<Snapshot, Ended> {
         let Guard { db, term, .. } = &*self.guard;
-        let view = term.during(async { db.snapshot() }).await?;
-        // A snapshot can include the write in flight, which would appear between two reads.
+        let latest = term.during(async { db.snapshot() }).await?;
         let mut status = db.subscribe();
+        let view = before.filter(|it| it.seq() >= status.borrow().durable_seq).unwrap_or(latest);
+        // A snapshot can include the write in flight, which would appear between two reads.
         let durable = status.wait_for(|status| status.durable_seq >= view.seq());
         term.during(async { durable.await.map(drop) }).await?;
         Ok(Snapshot { view, reader: self.clone() })

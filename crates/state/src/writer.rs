@@ -12,7 +12,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use rebundle_model::UnixMillis;
 use rebundle_model::state::{Change, StateVersion, Ticket};
 use slatedb::config::{CloseOptions, FlushOptions, FlushType};
-use slatedb::{Db, WriteBatch};
+use slatedb::{Db, DbSnapshot, WriteBatch};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::anchor::Marks;
@@ -46,6 +46,8 @@ pub(crate) struct Progress {
     /// What was queued by this time is marked.
     pub marked_until: parking_lot::Mutex<UnixMillis>,
     pub knocks: watch::Sender<()>,
+    /// The state without the group that is on its way to the store.
+    pub before_group: parking_lot::Mutex<Option<Arc<DbSnapshot>>>,
 }
 
 impl Progress {
@@ -57,6 +59,7 @@ impl Progress {
             marks: OnceLock::new(),
             marked_until: rebundle_settings::host::now().wall.into(),
             knocks: watch::Sender::default(),
+            before_group: None.into(),
         }
     }
 }
@@ -177,9 +180,11 @@ impl Writer {
     }
 
     async fn store(&self, group: WriteBatch) -> Result<(), slatedb::Error> {
+        *self.progress.before_group.lock() = Some(self.db.snapshot()?);
         let written = self.db.write(group).await?;
         self.db.flush().await?;
         written.await_durable().await?;
+        *self.progress.before_group.lock() = None;
         self.unacknowledged.settle(&self.db).await
     }
 }

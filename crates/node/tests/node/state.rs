@@ -101,11 +101,13 @@ async fn nothing_is_reported_or_read_before_it_is_durable() {
     assert_eq!((*state.durable().borrow(), state.version()), (Ticket(0), version));
     assert_eq!(state.get("k").await.unwrap(), None);
     assert_eq!(state.scan("").await.unwrap(), []);
-    assert!(timeout(LONG, state.snapshot()).await.is_err(), "it would change between two reads");
+    let during = timeout(LONG, state.snapshot()).await.expect("it waits for no write").unwrap();
+    assert_eq!(during.get("k").await.unwrap(), None);
 
     store.set(Fault::None);
     confirmed.await.unwrap();
     assert_eq!(before.get("k").await.unwrap(), None);
+    assert_eq!(during.scan("").await.unwrap(), [], "it has changed between two reads");
     assert_eq!(keys(state.snapshot().await.unwrap().scan("").await.unwrap()), ["k"]);
 }
 
