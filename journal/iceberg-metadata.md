@@ -15,7 +15,7 @@ reads leaves exactly one `metadata.json`.
 
 **The store is the only cache.** A load reads the hint and the newest document, and compares them
 with a confirmed snapshot of the state. That took 7 to 23 ms. There is nothing to invalidate or to
-recover, and no memory for each table. A new catalog makes the same comparison for every table,
+recover: memory only says [which generation to ask for](serial-trips.md). A new catalog makes the same comparison for every table,
 which covers a crash between a run's last commit and its metadata.
 
 **Generations are dense, and created only if absent.** `v<N>.metadata.json` and `version-hint.text`

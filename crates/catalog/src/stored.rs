@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 pub enum Stored {
     /// Whatever is durable at each read. That suffices for the only writer, who knows the rest.
     Latest(State),
-    /// One moment. Taking it waits for the write in flight.
+    /// One moment.
     At(Snapshot),
 }
 
@@ -108,6 +108,10 @@ pub struct Confirmed(pub State);
 impl rebundle_iceberg::Source for Confirmed {
     async fn moment(&self) -> Result<Moment> {
         self.0.confirm().await?;
+        self.own_moment().await
+    }
+
+    async fn own_moment(&self) -> Result<Moment> {
         Ok(Moment(Arc::new(Stored::At(self.0.snapshot().await?))))
     }
 

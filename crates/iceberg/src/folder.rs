@@ -23,7 +23,7 @@ use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, PutMode, UpdateVe
 use rebundle_catalog_core::Result;
 use rebundle_model::layout::VERSION_HINT as HINT;
 use rebundle_model::{TableId, UnixMillis, layout};
-use rebundle_s3::Creation;
+use rebundle_s3::{Creation, Racer};
 use uuid::Uuid;
 
 use crate::document::{Document, Snapshot, checksum};
@@ -69,6 +69,8 @@ pub struct Newest {
     pub stored: Option<Stored>,
     /// Whether the hint names it. If not, its writer may have died before it was stored whole.
     pub is_published: bool,
+    /// The condition for replacing the hint, as it was then.
+    pub replaces_hint: PutMode,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,22 +84,28 @@ pub enum Integrity {
 #[derive(Clone)]
 pub struct Folder {
     store: Arc<dyn ObjectStore>,
+    racer: Arc<Racer>,
     /// `s3://<bucket>/`
     pub bucket_url: String,
     table: TableId,
 }
 
 impl Folder {
-    pub fn new(store: Arc<dyn ObjectStore>, bucket: &str, table: TableId) -> Self {
-        Self { store, bucket_url: format!("s3://{bucket}/"), table }
+    pub fn new(
+        store: Arc<dyn ObjectStore>,
+        racer: Arc<Racer>,
+        bucket: &str,
+        table: TableId,
+    ) -> Self {
+        Self { store, racer, bucket_url: format!("s3://{bucket}/"), table }
     }
 
     pub fn table_location(&self) -> String {
         format!("{}{}", self.bucket_url, layout::table(self.table))
     }
 
-    /// Stores a file under a name that none has had, and returns its URL. `what` is for people who
-    /// look at the folder.
+    /// Stores a file under a name that none has had, and returns its URL. A late one is raced under
+    /// another name. `what` is for people who look at the folder.
     pub async fn put_avro(
         &self,
         generation: Generation,
@@ -107,17 +115,18 @@ impl Folder {
         let sum = checksum(&body);
         let name = |_| format!("{}-{what}-{}_{sum}.avro", generation.0, Uuid::new_v4().simple());
         let paths = (0..).map(|n: u32| self.path(&name(n)));
-        let stored = rebundle_s3::create_anew(&*self.store, paths, body.into()).await;
+        let stored = self.racer.create(&*self.store, paths, body.into()).await;
         Ok(format!("{}{}", self.bucket_url, stored.map_err(failed)?.0))
     }
 
-    /// The newest document, unless it takes [`Self::newest`] to find it.
-    pub async fn published(&self) -> Option<Stored> {
-        let hinted = self.hint().await.ok()??;
-        let next = self.path(&hinted.next().document_name());
+    /// That generation, if it is whole, the newest, and named by the hint.
+    pub async fn published(&self, expected: Generation) -> Option<Stored> {
+        let next = self.path(&expected.next().document_name());
         let next = self.store.get_opts(&next, GetOptions::new().with_head(true));
-        match tokio::join!(next, self.document(hinted)) {
-            (Err(Error::NotFound { .. }), stored) => stored.ok()?,
+        match tokio::join!(next, self.hint(), self.document(expected)) {
+            (Err(Error::NotFound { .. }), Ok(hinted), stored) if hinted == Some(expected) => {
+                stored.ok()?
+            }
             _ => None,
         }
     }
@@ -126,22 +135,27 @@ impl Folder {
         Ok(self.list().await?.0)
     }
 
-    pub async fn newest(&self) -> Result<Newest> {
-        let listed = async {
-            let generation = self.last_generation().await?;
-            Ok::<_, rebundle_model::Problem>((generation, self.document(generation).await))
+    /// It takes one trip if the folder is empty, or if the newest is the `expected` one.
+    pub async fn newest(&self, expected: Option<Generation>) -> Result<Newest> {
+        let read = async |generation| tokio::join!(self.hint(), self.document(generation));
+        let (listing, (hinted, document)) = match expected {
+            Some(expected) => tokio::join!(self.list(), read(expected)),
+            None => match self.list().await? {
+                empty @ (Generation(0), PutMode::Create) => (Ok(empty), (Ok(None), Ok(None))),
+                (listed, mode) => (Ok((listed, mode)), read(listed).await),
+            },
         };
-        let (listed, hinted) = tokio::join!(listed, self.hint());
-        let ((listed, document), hinted) = (listed?, hinted.map(Option::unwrap_or_default).ok());
+        let ((listed, replaces_hint), hinted) =
+            (listing?, hinted.map(Option::unwrap_or_default).ok());
         let generation = listed.max(hinted.unwrap_or_default());
         let is_published = hinted == Some(generation);
-        let document =
-            if generation == listed { document } else { self.document(generation).await };
+        let is_read = generation == expected.unwrap_or(listed);
+        let document = if is_read { document } else { self.document(generation).await };
         let stored = match document {
             Err(_) if !is_published => None,
             stored => stored?,
         };
-        Ok(Newest { generation, stored, is_published })
+        Ok(Newest { generation, stored, is_published, replaces_hint })
     }
 
     /// None if another process has written this generation first, or a later one since.
@@ -149,6 +163,7 @@ impl Folder {
         &self,
         mut next: Generation,
         mut document: Document,
+        replaces_hint: PutMode,
     ) -> Result<Option<Stored>> {
         let body = Bytes::from(document.seal().map_err(failed)?);
         for _ in 0..TRIES {
@@ -157,7 +172,7 @@ impl Folder {
             match rebundle_s3::create(&*self.store, &path, body.clone().into()).await {
                 Ok(Creation::Stored(_)) => {
                     let stored = Stored { url: self.url(&name), generation: next, document };
-                    return Ok(self.point_to(next).await?.then_some(stored));
+                    return Ok(self.point_to(next, replaces_hint).await?.then_some(stored));
                 }
                 Ok(Creation::Taken) => return Ok(None),
                 Ok(Creation::Unsure) => next = next.next(),
@@ -278,19 +293,19 @@ impl Folder {
         Ok((newest, mode))
     }
 
-    /// False if there is a later generation.
-    async fn point_to(&self, generation: Generation) -> Result<bool> {
+    /// False if the hint may name a later generation. `mode` is from a listing that had none.
+    async fn point_to(&self, generation: Generation, mut mode: PutMode) -> Result<bool> {
         for _ in 0..TRIES {
-            let (newest, mode) = self.list().await?;
-            if newest > generation {
-                return Ok(false);
-            }
             let text = generation.0.to_string();
             match self.store.put_opts(&self.path(HINT), text.into(), mode.into()).await {
                 Ok(_) => return Ok(true),
                 Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => {}
                 Err(error) => return Err(failed(error)),
             }
+            mode = match self.list().await? {
+                (newest, _) if newest > generation => return Ok(false),
+                (_, mode) => mode,
+            };
         }
         Err(failed(format!("the store keeps refusing to replace {HINT}")))
     }

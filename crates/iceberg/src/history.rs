@@ -13,6 +13,7 @@ use rebundle_catalog_core::records::{FinishedRun, Held, Table, TableKind};
 use rebundle_catalog_core::{Records, Result, backup_eras, read};
 use rebundle_model::UnixMillis;
 use rebundle_model::table::TableVersion;
+use tokio::sync::Semaphore;
 
 use crate::document::{Document, RUN, Snapshot, SnapshotIds};
 use crate::folder::{Folder, Generation};
@@ -23,7 +24,9 @@ use crate::{Moment, failed};
 /// Snapshots from the middle of a run that stay listed, for a reader who noted one's ID.
 const INTERIM_SNAPSHOTS: usize = 16;
 const BYTES_PER_SNAPSHOT: u64 = 8 << 10;
-const MANIFESTS_AT_ONCE: usize = 16;
+const MANIFESTS_AT_ONCE: usize = 32;
+/// Of those. Each takes one of the threads that commits need too.
+const ENCODED_AT_ONCE: usize = 4;
 /// The summary's key for the runs whose functions made the rows that its run put there.
 const MADE_BY: &str = "rebundle.made-by";
 
@@ -109,7 +112,8 @@ impl History {
         let shape = Shape::of(table, target).map_err(failed)?;
         let encoder =
             Encoder { ids: self.ids.clone(), shape, bucket_url: folder.bucket_url.clone() };
-        let writer = Writer { table, moment, folder, generation, encoder: Arc::new(encoder) };
+        let (encoder, encoding) = (Arc::new(encoder), Semaphore::new(ENCODED_AT_ONCE));
+        let writer = Writer { table, moment, folder, generation, encoder, encoding };
 
         let mut snapshots: BTreeMap<_, _> = (previous.into_iter().flat_map(|it| it.snapshots))
             .filter(|snapshot| table.retains(snapshot.sequence_number))
@@ -167,6 +171,7 @@ struct Writer<'a> {
     folder: &'a Folder,
     generation: Generation,
     encoder: Arc<Encoder>,
+    encoding: Semaphore,
 }
 
 impl Writer<'_> {
@@ -177,19 +182,14 @@ impl Writer<'_> {
         at: UnixMillis,
         base: Option<&Snapshot>,
     ) -> Result<Snapshot> {
-        let reusable = match base {
-            Some(base) => self.folder.manifests(base).await?.map(|it| (base.sequence_number, it)),
+        let updated = match base {
+            Some(base) => self.update(base, version).await?,
             None => None,
         };
-        let (since, mut manifests) = reusable.map_or((None, vec![]), |(it, list)| (Some(it), list));
-        let table = self.table.clone();
-        let changed =
-            self.moment.read(move |it| changed_groups(it, &table, since, version)).await?;
-        manifests.retain(|it| Group::of_manifest(it).is_some_and(|it| !changed.contains_key(&it)));
-        let written = stream::iter(changed.into_iter().filter(|(_, held)| !held.is_empty()))
-            .map(|(group, held)| self.manifest(version, group, held))
-            .buffer_unordered(MANIFESTS_AT_ONCE);
-        manifests.extend(written.try_collect::<Vec<_>>().await?);
+        let mut manifests = match updated {
+            Some(manifests) => manifests,
+            None => self.manifests(None, version).await?.into_values().flatten().collect(),
+        };
         manifests.sort_by_key(Group::of_manifest);
 
         let files: u32 = manifests.iter().filter_map(|it| it.existing_files_count).sum();
@@ -215,6 +215,39 @@ impl Writer<'_> {
         })
     }
 
+    /// The manifests of `version`. None if the list of `base`, which is read meanwhile, is lost.
+    async fn update(
+        &self,
+        base: &Snapshot,
+        version: TableVersion,
+    ) -> Result<Option<Vec<ManifestFile>>> {
+        let changed = self.manifests(Some(base.sequence_number), version);
+        let (old, changed) = tokio::try_join!(self.folder.manifests(base), changed)?;
+        Ok(old.map(|mut all| {
+            all.retain(|it| Group::of_manifest(it).is_some_and(|it| !changed.contains_key(&it)));
+            all.extend(changed.into_values().flatten());
+            all
+        }))
+    }
+
+    /// Writes one for each of the [`changed_groups`] that has files.
+    async fn manifests(
+        &self,
+        since: Option<TableVersion>,
+        version: TableVersion,
+    ) -> Result<BTreeMap<Group, Option<ManifestFile>>> {
+        let table = self.table.clone();
+        let changed =
+            self.moment.read(move |it| changed_groups(it, &table, since, version)).await?;
+        let write = |(group, held): (Group, Vec<Held>)| async move {
+            match held.is_empty() {
+                true => Ok((group, None)),
+                false => Ok((group, Some(self.manifest(version, group, held).await?))),
+            }
+        };
+        stream::iter(changed).map(write).buffer_unordered(MANIFESTS_AT_ONCE).try_collect().await
+    }
+
     async fn manifest(
         &self,
         version: TableVersion,
@@ -223,7 +256,9 @@ impl Writer<'_> {
     ) -> Result<ManifestFile> {
         let encoder = self.encoder.clone();
         let encode = move || futures::executor::block_on(encoder.manifest(version, &held));
+        let place = self.encoding.acquire().await;
         let encoded = tokio::task::spawn_blocking(encode).await.map_err(failed)?;
+        drop(place);
         let (manifest, bytes) = encoded.map_err(failed)?;
         let what = format!("m{}", group.0);
         let manifest_path = self.folder.put_avro(self.generation, &what, bytes).await?;

@@ -2,7 +2,7 @@
 //!
 //! The catalog's state is the truth, and all metadata is derived from it. Metadata is written when
 //! a reader asks, when a run finishes and when a snapshot expires, so a commit never waits for it.
-//! Nothing about a table is kept in memory: what was derived before is found in the store.
+//! What was derived before is found in the store. Memory only says where to look first.
 
 mod document;
 mod entry;
@@ -33,6 +33,9 @@ pub use crate::warehouse::Warehouse;
 pub trait Source: Send + Sync + 'static {
     /// A moment that holds every commit reported before the call. A deposed process has none.
     async fn moment(&self) -> Result<Moment>;
+
+    /// Likewise for the commits that this process has reported. It takes no trip to the store.
+    async fn own_moment(&self) -> Result<Moment>;
 
     fn state(&self) -> &State;
 }

@@ -1,4 +1,6 @@
-//! The generation that this catalog last wrote or read of each table, for when the store's reads are slow.
+//! The generation that this catalog last wrote or read of each table.
+//!
+//! It says which documents to ask the store for, and answers in its place while its reads are slow.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,8 +37,15 @@ impl Published {
         self.0.lock().get(&table).filter(|it| it.tells == Some(digest)).map(|it| it.url.clone())
     }
 
-    pub fn is_behind(&self, wanted: &History, need: Need) -> bool {
-        self.0.lock().get(&wanted.table.id).is_some_and(|it| it.version < wanted.version_for(need))
+    pub fn generation(&self, table: TableId) -> Option<Generation> {
+        self.0.lock().get(&table).map(|it| it.generation)
+    }
+
+    /// Unless it is too old for that `need`.
+    pub fn generation_for(&self, wanted: &History, need: Need) -> Option<Generation> {
+        let all = self.0.lock();
+        let known = all.get(&wanted.table.id)?;
+        (known.version >= wanted.version_for(need)).then_some(known.generation)
     }
 
     pub fn keep_only(&self, tables: &BTreeSet<TableId>) {

@@ -11,6 +11,8 @@ use rebundle_catalog_core::records::{Table, TableKind};
 use rebundle_catalog_core::{Result, read};
 use rebundle_model::api::tables::IcebergLocation;
 use rebundle_model::{Problem, TableId, layout};
+use rebundle_node::Turns;
+use rebundle_s3::Racer;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::folder::{Folder, Generation, Integrity, Newest, Stored};
@@ -18,11 +20,8 @@ use crate::history::{History, Need};
 use crate::published::Published;
 use crate::{Moment, Source, failed};
 
-/// Tables share these locks.
-const WRITERS: usize = 16;
 const TABLES_AT_ONCE: usize = 32;
-/// Writing a table's metadata can hold all its bundles in memory. Unless a load is waiting, tables
-/// with more than this take turns, since runs that began together end together.
+/// Writing a table's metadata can hold all its bundles in memory. With no more than this, it never waits for room.
 const SMALL_TABLE_BUNDLES: u64 = 2000;
 /// The files of all larger tables whose metadata is being written. One table may have more, alone.
 const FILES_AT_ONCE: u32 = 500_000;
@@ -45,10 +44,11 @@ pub struct Warehouse(Arc<Inner>);
 struct Inner {
     source: Box<dyn Source>,
     store: Arc<dyn ObjectStore>,
+    racer: Arc<Racer>,
     bucket: String,
     grace: Duration,
-    writers: [tokio::sync::Mutex<()>; WRITERS],
-    large_writer: tokio::sync::Mutex<()>,
+    /// Each leaves what it has found or made to be published, for those that wait behind it.
+    writers: Turns<TableId, Option<Arc<Stored>>>,
     files: Semaphore,
     published: Published,
     /// Tables whose due version may not be in their metadata yet.
@@ -67,10 +67,10 @@ impl Warehouse {
         Self(Arc::new(Inner {
             source: Box::new(source),
             store,
+            racer: Arc::default(),
             bucket: bucket.to_owned(),
             grace: retention.min(GRACE),
-            writers: Default::default(),
-            large_writer: Default::default(),
+            writers: Turns::default(),
             files: Semaphore::new(FILES_AT_ONCE as usize),
             published: Published::default(),
             due: Mutex::default(),
@@ -102,7 +102,8 @@ impl Warehouse {
         self.0.due.lock().extend(targets);
         loop {
             let due = std::mem::take(&mut *self.0.due.lock());
-            let moment = self.moment().await?;
+            // A write confirms the term itself.
+            let moment = self.0.source.own_moment().await?;
             let failures = for_each(due, |table| self.catch_up(&moment, table)).await;
             // A snapshot that is held keeps old records from being compacted away.
             drop(moment);
@@ -142,9 +143,10 @@ impl Warehouse {
         Ok(())
     }
 
-    /// Where a reader finds a target without the catalog, once every commit so far is there.
+    /// Where a reader finds a target without the catalog, once every commit that this process has
+    /// reported is there. The caller has confirmed the term.
     pub async fn locate(&self, table: TableId) -> Result<IcebergLocation> {
-        let history = history_of(&self.moment().await?, table).await?;
+        let history = history_of(&self.0.source.own_moment().await?, table).await?;
         let metadata_location = match history {
             Some(history) => self.url_of(history).await?,
             None => None,
@@ -163,7 +165,7 @@ impl Warehouse {
             }
         };
         tokio::select! {
-            stored = self.update(history, Need::EveryCommit) => Ok(stored?.map(|it| it.url)),
+            stored = self.update(history, Need::EveryCommit) => Ok(stored?.map(|it| it.url.clone())),
             url = remembered => Ok(Some(url)),
         }
     }
@@ -174,8 +176,8 @@ impl Warehouse {
         let Some(history) = history_of(&self.moment().await?, table).await? else {
             return Ok(false);
         };
-        let (folder, turn) = (self.folder(table), self.turn(table).await);
-        let Newest { generation, stored, is_published } = folder.newest().await?;
+        let (folder, turn) = (self.folder(table), self.0.writers.take(&table).await);
+        let Newest { generation, stored, is_published, .. } = folder.newest(None).await?;
         drop(turn);
         let integrity = match stored.filter(|_| is_published) {
             Some(Stored { document, .. }) => folder.integrity(&document).await?,
@@ -203,34 +205,33 @@ impl Warehouse {
             || self.moment().await?.read(move |it| read::is_purged(it, table)).await?)
     }
 
-    async fn turn(&self, table: TableId) -> tokio::sync::MutexGuard<'_, ()> {
-        self.0.writers[(table.0.as_u128() % WRITERS as u128) as usize].lock().await
-    }
-
     pub(crate) async fn moment(&self) -> Result<Moment> {
         self.0.source.moment().await
     }
 
     /// Metadata that is no older than `history`.
-    pub(crate) async fn load(&self, history: History) -> Result<Stored> {
+    pub(crate) async fn load(&self, history: History) -> Result<Arc<Stored>> {
         let stored = self.update(history, Need::EveryCommit).await?;
         stored.ok_or_else(|| Problem::not_found("the table has just been dropped"))
     }
 
-    pub(crate) async fn catch_up(&self, moment: &Moment, table: TableId) -> Result<Option<Stored>> {
+    pub(crate) async fn catch_up(
+        &self,
+        moment: &Moment,
+        table: TableId,
+    ) -> Result<Option<Arc<Stored>>> {
         match history_of(moment, table).await? {
             Some(history) => self.update(history, Need::Due).await,
             None => Ok(None),
         }
     }
 
-    async fn update(&self, wanted: History, need: Need) -> Result<Option<Stored>> {
-        let published = match self.0.published.is_behind(&wanted, need) {
-            true => None,
-            false => self.folder(wanted.table.id).published().await,
-        };
-        if published.is_some() && self.tells(published.as_ref(), &wanted, need).await? {
-            return Ok(published);
+    async fn update(&self, wanted: History, need: Need) -> Result<Option<Arc<Stored>>> {
+        if let Some(known) = self.0.published.generation_for(&wanted, need)
+            && let Some(published) = self.folder(wanted.table.id).published(known).await
+            && self.tells(Some(&published), &wanted, need).await?
+        {
+            return Ok(Some(Arc::new(published)));
         }
         // A reader who gives up must not throw away the work that the next one needs.
         let this = self.clone();
@@ -239,37 +240,56 @@ impl Warehouse {
             .map_err(failed)?
     }
 
-    async fn write(&self, wanted: History, need: Need, reuse: Reuse) -> Result<Option<Stored>> {
-        let table = wanted.table.id;
+    async fn write(
+        &self,
+        wanted: History,
+        need: Need,
+        reuse: Reuse,
+    ) -> Result<Option<Arc<Stored>>> {
+        let mut last = self.0.writers.take(&wanted.table.id).await;
+        // Loads that waited together share one write.
+        if let Some(stored) = last.take().filter(|_| reuse == Reuse::Manifests)
+            && self.tells(Some(&stored), &wanted, need).await?
+        {
+            *last = Some(stored);
+        } else {
+            *last = self.write_in_turn(&wanted, need, reuse).await?.map(Arc::new);
+        }
+        Ok(last.clone())
+    }
+
+    async fn write_in_turn(
+        &self,
+        wanted: &History,
+        need: Need,
+        reuse: Reuse,
+    ) -> Result<Option<Stored>> {
+        let (table, totals) = (wanted.table.id, wanted.table.totals);
         let folder = self.folder(table);
-        let totals = wanted.table.totals;
         let is_large = totals.bundles > SMALL_TABLE_BUNDLES;
-        let can_wait = need == Need::Due && is_large;
-        let _large = if can_wait { Some(self.0.large_writer.lock().await) } else { None };
-        let _turn = self.turn(table).await;
         let files = totals.files.max(totals.bundles).min(FILES_AT_ONCE.into()) as u32;
-        let _room = if is_large { Some(self.0.files.acquire_many(files).await) } else { None };
         // Only a deposed catalog's last write can come between, so this goes round at most twice.
         for _ in 0..3 {
-            let Newest { generation, stored: newest, is_published } = folder.newest().await?;
-            let newest = newest.filter(|_| reuse == Reuse::Manifests);
-            // Loads that waited together share one write.
+            let known = self.0.published.generation(table);
+            let (newest, early) = tokio::join!(folder.newest(known), self.moment());
+            let Newest { generation, stored, is_published, replaces_hint } = newest?;
+            let newest = stored.filter(|_| reuse == Reuse::Manifests);
             if is_published
                 && reuse == Reuse::Manifests
-                && self.tells(newest.as_ref(), &wanted, need).await?
+                && self.tells(newest.as_ref(), wanted, need).await?
             {
                 return Ok(newest);
             }
-            // Taken after the document was read, so that no generation is older than the last.
-            let moment = self.moment().await?;
+            let _room = if is_large { Some(self.0.files.acquire_many(files).await) } else { None };
+            // So that no generation is older than the last, the term is confirmed after that one was written.
+            let is_news = generation != known.unwrap_or_default();
+            let moment = if is_news { self.moment().await? } else { early? };
             let Some(history) = history_of(&moment, table).await? else { return Ok(None) };
-            let state = self.0.source.state();
             let is_forgotten = self.is_forgotten(newest.as_ref()).await?;
             let previous = newest.filter(|_| !is_forgotten).map(|it| it.document);
             let document = history.tell(&moment, &folder, generation.next(), previous).await?;
-            if let Some(stored) =
-                folder.append(generation.next(), document.derived_from(state)).await?
-            {
+            let document = document.derived_from(self.0.source.state());
+            if let Some(stored) = folder.append(generation.next(), document, replaces_hint).await? {
                 self.0.published.note(&stored, &history);
                 return Ok(Some(stored));
             }
@@ -294,7 +314,7 @@ impl Warehouse {
     }
 
     fn folder(&self, table: TableId) -> Folder {
-        Folder::new(self.0.store.clone(), &self.0.bucket, table)
+        Folder::new(self.0.store.clone(), self.0.racer.clone(), &self.0.bucket, table)
     }
 }
 

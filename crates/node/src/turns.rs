@@ -1,4 +1,4 @@
-//! One lock for each key that is in use.
+//! One lock for each key that is in use. It can hold a value, which lasts while anybody has or awaits a turn.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -7,19 +7,19 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
-pub struct Turns<K>(Mutex<HashMap<K, Weak<AsyncMutex<()>>>>);
+pub struct Turns<K, V = ()>(Mutex<HashMap<K, Weak<AsyncMutex<V>>>>);
 
-pub type Turn = OwnedMutexGuard<()>;
+pub type Turn<V = ()> = OwnedMutexGuard<V>;
 
-impl<K> Default for Turns<K> {
+impl<K, V> Default for Turns<K, V> {
     fn default() -> Self {
         Self(Mutex::default())
     }
 }
 
-impl<K: Clone + Eq + Hash> Turns<K> {
+impl<K: Clone + Eq + Hash, V: Default> Turns<K, V> {
     /// In the order of asking.
-    pub async fn take(&self, key: &K) -> Turn {
+    pub async fn take(&self, key: &K) -> Turn<V> {
         let lock = {
             let mut locks = self.0.lock();
             locks.retain(|_, lock| lock.strong_count() > 0);

@@ -23,7 +23,7 @@ use rebundle_node::{Link, Node, Settings};
 use uuid::Uuid;
 
 /// Reached only by a test that would otherwise hang.
-const DEADLINE: Duration = Duration::from_secs(120);
+pub const DEADLINE: Duration = Duration::from_secs(120);
 
 pub fn id<T: FromStr<Err = Problem>>(text: &str) -> T {
     text.parse().unwrap()

@@ -1,9 +1,13 @@
 //! A store that leaves some of the catalog's requests unanswered.
 
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
 use rebundle_model::connection::StoreAccess;
+use rebundle_model::{TableId, layout};
 use rebundle_testkit::{Condition, Proxy};
 
-use crate::cluster::{Cluster, id};
+use crate::cluster::{Cluster, DEADLINE, id};
 
 async fn behind_a_proxy(access: StoreAccess) -> (Cluster, Proxy) {
     let target = access.endpoint.trim_start_matches("http://").trim_end_matches('/');
@@ -25,6 +29,68 @@ async fn a_table_is_described_while_reads_of_its_metadata_hang() {
     proxy.set(Condition::Healthy);
     cluster.write("second", "swaps").await;
     assert_ne!(cluster.client.table(&id("swaps")).await.unwrap().iceberg, sound);
+}
+
+/// How the requests begin for those of a table's metadata files whose names start like this.
+fn requests(cluster: &Cluster, method: &str, table: TableId, name: &str) -> &'static str {
+    format!("{method} /{}/{}/{name}", cluster.identity.store.bucket, layout::metadata(table)).leak()
+}
+
+async fn until(is_so: impl AsyncFn() -> bool) {
+    let wait = async {
+        while !is_so().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(DEADLINE, wait).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_manifest_is_raced_under_another_name() {
+    let (access, _running) = crate::stand_in().await;
+    let (mut cluster, proxy) = behind_a_proxy(access).await;
+    let table = cluster.write("first", "swaps").await;
+    cluster.client.table(&id("swaps")).await.unwrap();
+    proxy.strike_next(Condition::Stalls(requests(&cluster, "PUT", table, "2-m0-"), u64::MAX));
+    cluster.write("second", "swaps").await;
+    assert_eq!(cluster.iceberg_runs("swaps").await, ["first", "second"]);
+    assert_eq!((proxy.spoiled(), proxy.hedges()), (1, 0));
+    assert!(!cluster.client.mend_metadata(&id("swaps")).await.unwrap());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn manifests_are_written_while_the_last_list_is_read_and_other_tables_go_on() {
+    let (access, _running) = crate::stand_in().await;
+    let (mut cluster, proxy) = behind_a_proxy(access).await;
+    let table = cluster.write("first", "swaps").await;
+    cluster.client.table(&id("swaps")).await.unwrap();
+    proxy.set(Condition::Stalls(requests(&cluster, "GET", table, "1-list-"), 1));
+    cluster.write("second", "swaps").await;
+    until(async || cluster.objects(table).await.iter().any(|it| it.contains("/2-m0-"))).await;
+    for other in (0..64).map(|n| format!("other{n}")) {
+        cluster.write(&other, &other).await;
+        assert_eq!(cluster.iceberg_runs(&other).await, [other]);
+    }
+    assert!(!cluster.objects(table).await.iter().any(|it| it.contains("/2-list-")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_generation_whose_last_list_is_lost_has_the_unchanged_bundles_too() {
+    let (access, _running) = crate::stand_in().await;
+    let mut cluster = Cluster::start(access).await;
+    let table = cluster.write("first", "swaps").await;
+    cluster.client.table(&id("swaps")).await.unwrap();
+    let list = cluster.objects(table).await.into_iter().find(|it| it.contains("-list-")).unwrap();
+    cluster.bucket.delete(&format!("{}/{list}", layout::table(table)).into()).await.unwrap();
+
+    cluster.open("second", "swaps", 700..701).await;
+    let commit = cluster.stage(table, "second.700000.0", 1).await;
+    assert_eq!(cluster.commit(&[commit]).await, [crate::COMMITTED]);
+    let url = cluster.client.table(&id("swaps")).await.unwrap().iceberg.unwrap().metadata_location;
+    let key = url.unwrap().splitn(4, '/').nth(3).unwrap().into();
+    let document = cluster.bucket.get(&key).await.unwrap().bytes().await.unwrap();
+    let document: serde_json::Value = serde_json::from_slice(&document).unwrap();
+    assert_eq!(document["snapshots"][1]["summary"]["total-data-files"], "2");
 }
 
 #[tokio::test(flavor = "multi_thread")]
