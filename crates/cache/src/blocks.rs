@@ -40,6 +40,10 @@ impl Layout {
         folder.join(format!("{:032x}", self.id))
     }
 
+    pub fn last_byte(self) -> Range<u64> {
+        self.bytes - 1..self.bytes
+    }
+
     /// The whole blocks that hold this range, if it is one of the object's.
     pub fn around(self, range: &Range<u64>) -> Option<Range<u64>> {
         (range.start < range.end && range.end <= self.bytes).then(|| {

@@ -99,7 +99,9 @@ impl Entry {
             None => return fetch(range).await,
             Some(Found::Nothing) => self.fetch_and_keep(blocks.clone(), fetch).await?,
             Some(Found::All(bytes)) => {
-                self.is_current.get_or_try_init(async || fetch(0..1).await.map(drop)).await?;
+                // A store reads a whole stripe for one byte, and the last is the shortest.
+                let last = self.layout.last_byte();
+                self.is_current.get_or_try_init(async || fetch(last).await.map(drop)).await?;
                 bytes.into()
             }
             Some(Found::AllBut(mut bytes, missing)) => {

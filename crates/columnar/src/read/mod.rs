@@ -17,6 +17,7 @@ mod flat_page;
 mod footer;
 mod group;
 mod hex;
+mod lead;
 mod leaf;
 mod lz77;
 pub(crate) mod object;
@@ -29,6 +30,7 @@ mod plain;
 mod plan;
 mod predicate;
 mod projection;
+mod requests;
 mod runs;
 mod selection;
 mod spill;
@@ -54,6 +56,7 @@ pub use self::file::Footers;
 pub use self::file::{matches_etag, prove};
 pub use self::footer::Footer;
 use self::group::GroupReader;
+use self::lead::Role;
 use self::object::Counts;
 use self::plan::{Planned, Planner};
 pub use self::predicate::{ColumnPredicate, Keep, is_true};
@@ -172,7 +175,18 @@ pub struct Scan {
 
 impl Scan {
     /// Starts fetching at once. To hide the store's latency, start a scan before it is needed.
-    pub fn start(inputs: Vec<Input>, mut options: ScanOptions) -> Self {
+    pub fn start(inputs: Vec<Input>, options: ScanOptions) -> Self {
+        Self::start_as(Role::Alone, inputs, options)
+    }
+
+    /// Two scans of the same files. The second makes no request for bytes that the first asks for at
+    /// its start. They may be read in any order.
+    pub fn start_pair(inputs: Vec<Input>, first: ScanOptions, second: ScanOptions) -> (Self, Self) {
+        let (leader, follower) = Role::pair();
+        (Self::start_as(leader, inputs.clone(), first), Self::start_as(follower, inputs, second))
+    }
+
+    fn start_as(role: Role, inputs: Vec<Input>, mut options: ScanOptions) -> Self {
         if options.routes.is_empty() {
             options.routes.push(Route { schema: options.schema.clone(), predicates: Vec::new() });
         }
@@ -181,7 +195,7 @@ impl Scan {
         let span = Span { start: span.start, end: span.end.min(rows) };
         let (options, counts) = (Arc::new(options), Arc::<Counts>::default());
         let (groups, planned) = mpsc::unbounded_channel();
-        let planner = Planner::new(options.clone(), span, counts.clone(), groups);
+        let planner = Planner::new(options.clone(), span, counts.clone(), groups, role);
         let _planner = AbortOnDropHandle::new(options.io.spawn(planner.run(inputs)));
         Self {
             options,

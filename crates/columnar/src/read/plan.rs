@@ -7,29 +7,26 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryFutureExt, future};
+use futures::StreamExt;
 use rebundle_model::Span;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::checksums::{Chunk, WINDOW_BYTES, check};
-use super::chunk::{ChunkBytes, fetch};
+use super::checksums::{Chunk, WINDOW_BYTES};
+use super::chunk::{ChunkBytes, Requested};
 use super::demand::Demand;
 use super::file::OpenFile;
 use super::footer::TAIL_BYTES;
+use super::lead::Role;
 use super::object::Counts;
 use super::page_starts::Cut;
+use super::requests::{covering, length, total};
 use super::{Input, ScanOptions};
 use crate::io::{Borrower, Credit, Use};
 use crate::{Error, FileFilter};
 
 const MAX_HELD_WHOLE: u32 = 1 << 16;
 const FILES_AHEAD: usize = 4;
-/// Fetching a gap this wide costs about as much as another request.
-const MAX_GAP_BYTES: u64 = 128 << 10;
-/// One connection to S3 is slower than the decoder, so larger ranges go in several requests.
-const MAX_JOINED_BYTES: u64 = 4 << 20;
 /// Credit for even the smallest request, which bounds how many are open.
 const MIN_CREDIT_BYTES: u64 = 256 << 10;
 /// What an open column is taken to hold: writers aim at 1 MiB for a dictionary, and for a page.
@@ -61,6 +58,20 @@ pub(super) struct Planned {
 /// Bytes of the pool, and of the scan's own share unless they are borrowed.
 pub(super) type Held = (Credit, Option<OwnedSemaphorePermit>);
 
+/// What the row groups of one request may take, in bytes.
+#[derive(Clone, Copy)]
+struct Room {
+    usual: u64,
+    /// If they would otherwise be read twice.
+    most: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Mode {
+    Whole,
+    InWindows,
+}
+
 /// `None` follows the last row group.
 type Sender = mpsc::UnboundedSender<Result<Option<Planned>, Error>>;
 
@@ -72,13 +83,20 @@ pub(super) struct Planner {
     borrower: Borrower,
     /// Lacks a permit for each row group that [`Self::borrow_whole`] has let in.
     held_whole: Arc<Semaphore>,
+    role: Role,
 }
 
 impl Planner {
-    pub fn new(options: Arc<ScanOptions>, span: Span, counts: Arc<Counts>, groups: Sender) -> Self {
+    pub fn new(
+        options: Arc<ScanOptions>,
+        span: Span,
+        counts: Arc<Counts>,
+        groups: Sender,
+        role: Role,
+    ) -> Self {
         let borrower = options.io.borrower(options.read_ahead);
         let held_whole = Arc::new(Semaphore::new(MAX_HELD_WHOLE as usize));
-        Self { options, span, counts, groups, borrower, held_whole }
+        Self { options, span, counts, groups, borrower, held_whole, role }
     }
 
     pub async fn run(self, inputs: Vec<Input>) {
@@ -227,6 +245,36 @@ impl Planner {
         Some((credit, self.held_whole.clone().try_acquire_owned().ok()))
     }
 
+    /// Waits for the memory that these row groups take while they are fetched and decoded.
+    async fn admit(
+        &self,
+        file: &OpenFile,
+        groups: &[Selected],
+        ranges: &[Range<u64>],
+        Room { usual, most }: Room,
+        credits: &Arc<Semaphore>,
+    ) -> (Held, Mode) {
+        let (bytes, spills) = (total(ranges), groups.iter().any(|group| group.spills));
+        if bytes > most
+            && !spills
+            && let Some(held) = self.borrow_whole(bytes).await
+        {
+            return (held, Mode::Whole);
+        }
+        let mode = if spills || bytes > most { Mode::InWindows } else { Mode::Whole };
+        let credit = bytes.max(MIN_CREDIT_BYTES * ranges.len() as u64) + file.tail.len() as u64;
+        let credit = credit.min(if mode == Mode::InWindows { usual } else { usual.max(bytes) });
+        let held = tokio::select! {
+            biased;
+            own = credits.clone().acquire_many_owned(credit as u32) => {
+                let own = own.expect("the semaphore is never closed");
+                (self.options.io.credit(Use::Input, credit as usize), Some(own))
+            }
+            borrowed = self.borrower.borrow(credit as usize) => (borrowed, None),
+        };
+        (held, mode)
+    }
+
     async fn request(
         &self,
         file: &Arc<OpenFile>,
@@ -234,66 +282,53 @@ impl Planner {
         credits: &Arc<Semaphore>,
         is_last: bool,
     ) -> Result<(), Error> {
-        let tail_start = file.object.bytes - file.tail.len() as u64;
+        let (io, tail_start) = (&self.options.io, file.object.bytes - file.tail.len() as u64);
         let chunks = || groups.iter().flat_map(Selected::all_chunks);
-        let ranges = chunks().map(|chunk| chunk.range.clone()).filter(|it| it.start < tail_start);
-        let ranges = joined(ranges.collect());
-        let bytes: u64 = ranges.iter().map(length).sum();
+        let lacking = || chunks().filter(|chunk| chunk.range.start < tail_start);
+        let wanted = Vec::from_iter(lacking().map(|chunk| chunk.range.clone()));
+        let until = groups.last().map_or(0, |group| group.rows.end);
+        let followed = self.role.follow(file.first_row, &wanted, until).await;
+
         // Half leaves room to fetch the next while this is decoded, which is worth less than
         // fetching this once.
-        let room = if is_last { self.fetched() - self.share(4) } else { self.fetched() / 2 };
-        let most = if chunks().any(Chunk::is_checked_only_whole) { self.fetched() } else { room };
-        let (spills, io) = (groups.iter().any(|group| group.spills), &self.options.io);
-        let whole = if bytes > most && !spills { self.borrow_whole(bytes).await } else { None };
-        let in_windows = spills || bytes > most && whole.is_none();
-        let credit = bytes.max(MIN_CREDIT_BYTES * ranges.len() as u64) + file.tail.len() as u64;
-        let credit = credit.min(if in_windows { room } else { room.max(bytes) });
-        let credit = Arc::new(match whole {
-            Some(held) => held,
-            None => tokio::select! {
-                biased;
-                own = credits.clone().acquire_many_owned(credit as u32) => {
-                    let own = own.expect("the semaphore is never closed");
-                    (io.credit(Use::Input, credit as usize), Some(own))
+        let usual = if is_last { self.fetched() - self.share(4) } else { self.fetched() / 2 };
+        let most = if chunks().any(Chunk::is_checked_only_whole) { self.fetched() } else { usual };
+        let ranges = covering(wanted, usual);
+        let bytes = total(&ranges);
+        let admit = self.admit(file, &groups, &ranges, Room { usual, most }, credits);
+        let (credit, mode) = self.role.wait_for_memory(admit).await;
+        let credit = Arc::new(credit);
+
+        let ranges = match mode {
+            Mode::Whole => ranges,
+            Mode::InWindows => {
+                // Rows would be delivered before the last of such a chunk had come, so it is read twice.
+                for chunk in chunks().filter(|chunk| chunk.is_checked_only_whole()) {
+                    self.role.release();
+                    chunk.check(&file.object, self.share(4).max(WINDOW_BYTES)).await?;
                 }
-                borrowed = self.borrower.borrow(credit as usize) => (borrowed, None),
-            },
-        });
-
-        // Rows would be delivered before the last of such a chunk had come, so it is read twice.
-        for chunk in chunks().filter(|chunk| in_windows && chunk.is_checked_only_whole()) {
-            chunk.check(&file.object, self.share(4).max(WINDOW_BYTES)).await?;
-        }
-
-        let whole = ranges.into_iter().filter(|_| !in_windows);
-        let start =
-            |range: Range<u64>| (range.start, fetch(io, &file.object, range, vec![]).shared());
-        let fetches: Vec<_> = whole.map(start).collect();
-        let windows = |Chunk { range, window_crcs, .. }, memory| {
-            ChunkBytes::in_windows(io, file.object.clone(), range, window_crcs, memory)
+                let spills = groups.iter().any(|group| group.spills);
+                let small =
+                    lacking().filter(|it| !spills && least_windows(it) == length(&it.range));
+                covering(small.map(|chunk| chunk.range.clone()).collect(), 0)
+            }
         };
+        let start = |range| Requested::start(io, &file.object, range);
+        let requested = followed.unwrap_or_else(|| ranges.into_iter().map(start).collect());
+        self.role.note(file.first_row, &requested, until);
+
+        let tail = [Requested::at(tail_start, file.tail.clone())];
+        let windows =
+            |chunk, memory| ChunkBytes::in_windows(io, file.object.clone(), &chunk, memory);
         let chunk_bytes = |chunk: Chunk| {
-            let (object, size, crc) = (file.object.clone(), length(&chunk.range), chunk.crc);
-            let named = object.clone();
-            let part = move |bytes: Bytes, offset: u64| {
-                let bytes = bytes.slice(offset as usize..(offset + size) as usize);
-                future::ready(check(&named.key, crc, || crc32fast::hash(&bytes)).map(|()| bytes))
-            };
-            if let Some(offset) = chunk.range.start.checked_sub(tail_start) {
-                ChunkBytes::whole(object, size, part(file.tail.clone(), offset).boxed())
-            } else if in_windows {
+            let reads = if chunk.range.start < tail_start { &requested[..] } else { &tail };
+            ChunkBytes::whole(file.object.clone(), &chunk, reads).unwrap_or_else(|| {
                 // Each column's share lasts for about the same number of rows.
-                let share = room as f64 * size as f64 / bytes as f64;
+                let share = usual as f64 * length(&chunk.range) as f64 / bytes as f64;
                 let mut chunk = windows(chunk, share as u64);
                 chunk.request();
                 chunk
-            } else {
-                let (start, fetch) =
-                    &fetches[fetches.partition_point(|(at, _)| *at <= chunk.range.start) - 1];
-                let offset = chunk.range.start - start;
-                let fetch = fetch.clone().and_then(move |bytes| part(bytes, offset));
-                ChunkBytes::whole(object, size, fetch.boxed())
-            }
+            })
         };
         let with_dictionary = |mut chunk: Chunk| {
             let cut = chunk.cut.take().map(|it| {
@@ -336,25 +371,6 @@ fn least_windows(chunk: &Chunk) -> u64 {
     length(&chunk.range).min(chunk.window_crcs.len().min(2) as u64 * WINDOW_BYTES)
 }
 
-/// Sorted ranges that do not overlap, with each given range inside one of them.
-fn joined(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.dedup_by(|next, kept| {
-        let both = hull(kept.clone(), next.clone());
-        let near = next.start <= kept.end + MAX_GAP_BYTES && length(&both) <= MAX_JOINED_BYTES;
-        let joins = near || next.start < kept.end;
-        if joins {
-            *kept = both;
-        }
-        joins
-    });
-    ranges
-}
-
 fn hull(a: Range<u64>, b: Range<u64>) -> Range<u64> {
     a.start.min(b.start)..a.end.max(b.end)
-}
-
-fn length(range: &Range<u64>) -> u64 {
-    range.end - range.start
 }

@@ -8,6 +8,7 @@ mod partial;
 mod pool;
 mod random;
 mod reader;
+mod requests;
 mod routes;
 mod size;
 mod store;

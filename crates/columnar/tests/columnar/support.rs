@@ -36,6 +36,7 @@ pub struct Watched {
     pub inner: InMemory,
     pub latency: Duration,
     pub reads: AtomicUsize,
+    pub ranges: std::sync::Mutex<Vec<std::ops::Range<u64>>>,
     pub down: AtomicBool,
     /// Of an upload in parts, only the first part can be read.
     pub loses_parts: bool,
@@ -63,6 +64,9 @@ fn outage() -> object_store::Error {
 impl ObjectStore for Watched {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         self.reads.fetch_add(1, Relaxed);
+        if let Some(GetRange::Bounded(range)) = &options.range {
+            self.ranges.lock().unwrap().push(range.clone());
+        }
         if !self.latency.is_zero() {
             tokio::time::sleep(self.latency).await;
         }

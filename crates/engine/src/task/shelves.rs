@@ -51,10 +51,11 @@ pub struct Scans {
 
 impl Scans {
     pub fn start(source: &Source, blocks: BlockRange) -> Self {
-        Self {
-            blocks: source.scan_blocks(blocks),
-            routes: source.lies_in(blocks).then(|| source.scan_in_steps(blocks, None)),
+        if !source.lies_in(blocks) {
+            return Self { blocks: source.scan_blocks(blocks), routes: None };
         }
+        let (routes, blocks) = source.scan_in_steps_and_blocks(blocks);
+        Self { blocks, routes: Some(routes) }
     }
 }
 

@@ -130,28 +130,45 @@ impl Source {
 
     /// Starts to fetch the rows of `blocks`, with these options unless `adjust` changes them.
     pub fn scan(&self, blocks: BlockRange, adjust: impl FnOnce(&mut ScanOptions)) -> Scan {
-        let mut options = self.options.clone();
-        options.keep =
-            Some(Keep { column: self.block_column.clone(), blocks: self.to_read(blocks) });
+        let mut options = self.options_for(blocks);
         adjust(&mut options);
-        let inputs = self.files.iter().cloned();
-        let inputs = inputs.map(|(store, file)| rebundle_columnar::Input { store, file });
-        Scan::start(inputs.collect(), options)
+        Scan::start(self.inputs(), options)
     }
 
     /// As [`Self::scan`], in long batches, and perhaps only of some positions.
     pub fn scan_in_steps(&self, blocks: BlockRange, span: Option<Span>) -> Scan {
-        self.scan(blocks, |options| (options.span, options.batch_rows) = (span, LONG_BATCH_ROWS))
+        Scan::start(self.inputs(), self.in_steps(blocks, span))
     }
 
     /// As [`Self::scan`], for the block column alone, of every row.
     pub fn scan_blocks(&self, blocks: BlockRange) -> Scan {
-        self.scan(blocks, |options| {
-            let column = options.schema.index_of(&self.block_column);
-            let narrow = column.and_then(|at| options.schema.project(&[at]));
-            options.schema = Arc::new(narrow.expect("a source has its block column"));
-            options.routes.clear();
-        })
+        Scan::start(self.inputs(), self.blocks_alone(blocks))
+    }
+
+    /// [`Self::scan_in_steps`] and [`Self::scan_blocks`], which fetch the block column once.
+    pub fn scan_in_steps_and_blocks(&self, blocks: BlockRange) -> (Scan, Scan) {
+        Scan::start_pair(self.inputs(), self.in_steps(blocks, None), self.blocks_alone(blocks))
+    }
+
+    fn inputs(&self) -> Vec<rebundle_columnar::Input> {
+        let files = self.files.iter().cloned();
+        files.map(|(store, file)| rebundle_columnar::Input { store, file }).collect()
+    }
+
+    fn options_for(&self, blocks: BlockRange) -> ScanOptions {
+        let keep = Keep { column: self.block_column.clone(), blocks: self.to_read(blocks) };
+        ScanOptions { keep: Some(keep), ..self.options.clone() }
+    }
+
+    fn in_steps(&self, blocks: BlockRange, span: Option<Span>) -> ScanOptions {
+        ScanOptions { span, batch_rows: LONG_BATCH_ROWS, ..self.options_for(blocks) }
+    }
+
+    fn blocks_alone(&self, blocks: BlockRange) -> ScanOptions {
+        let column = self.options.schema.index_of(&self.block_column);
+        let narrow = column.and_then(|at| self.options.schema.project(&[at]));
+        let schema = Arc::new(narrow.expect("a source has its block column"));
+        ScanOptions { schema, routes: Vec::new(), ..self.options_for(blocks) }
     }
 }
 
