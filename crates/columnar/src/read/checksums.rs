@@ -3,6 +3,7 @@
 //! An import records one for each chunk, and after those one for each window of the chunks that have
 //! several. A row group that is too large to hold can then be checked as it streams by.
 
+use std::iter::zip;
 use std::ops::Range;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -10,7 +11,6 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use super::footer::{Footer, chunk_range};
 use super::object::Object;
 use super::page_starts::Cut;
-use super::requests::length;
 use crate::{Error, Input};
 
 /// Part of the stored format. A smaller one would lengthen every listing, and a larger one would
@@ -114,51 +114,12 @@ impl Chunk {
     }
 }
 
-/// Checks a chunk as it arrives, in pieces that may end anywhere.
-pub(super) struct Verifier {
-    /// One for each of the windows that have yet to end. Without any, all bytes pass.
-    crcs: std::vec::IntoIter<u32>,
-    window_bytes: u64,
-    /// From the start of the open window to the chunk's end.
-    left: u64,
-    seen: u64,
-    crc: crc32fast::Hasher,
+pub(super) fn check_windows(key: &str, bytes: &[u8], crcs: &[u32]) -> Result<(), Error> {
+    zip(bytes.chunks(WINDOW_BYTES as usize), crcs)
+        .try_for_each(|(window, crc)| check(key, Some(*crc), || crc32fast::hash(window)))
 }
 
-impl Verifier {
-    pub fn by_windows(chunk: &Chunk) -> Self {
-        Self::new(chunk, chunk.window_crcs.clone(), WINDOW_BYTES)
-    }
-
-    pub fn at_its_end(chunk: &Chunk) -> Self {
-        Self::new(chunk, Vec::from_iter(chunk.crc), u64::MAX)
-    }
-
-    fn new(chunk: &Chunk, crcs: Vec<u32>, window_bytes: u64) -> Self {
-        let (crcs, left) = (crcs.into_iter(), length(&chunk.range));
-        Self { crcs, window_bytes, left, seen: 0, crc: crc32fast::Hasher::new() }
-    }
-
-    /// Takes the next bytes, and says how many more have passed.
-    pub fn add(&mut self, key: &str, mut bytes: &[u8]) -> Result<usize, Error> {
-        let mut passed = 0;
-        while !bytes.is_empty() && !self.crcs.as_slice().is_empty() {
-            let window = self.window_bytes.min(self.left);
-            let own;
-            (own, bytes) = bytes.split_at(bytes.len().min((window - self.seen) as usize));
-            self.crc.update(own);
-            self.seen += own.len() as u64;
-            if self.seen == window {
-                check(key, self.crcs.next(), || std::mem::take(&mut self.crc).finalize())?;
-                (self.left, self.seen) = (self.left - window, 0);
-                passed += window as usize;
-            }
-        }
-        Ok(passed + bytes.len())
-    }
-}
-
-fn check(key: &str, crc: Option<u32>, found: impl FnOnce() -> u32) -> Result<(), Error> {
+pub(super) fn check(key: &str, crc: Option<u32>, found: impl FnOnce() -> u32) -> Result<(), Error> {
     let reason = "a column fails the checksum that its import recorded; import a sound copy";
     if crc.is_none_or(|crc| crc == found()) { Ok(()) } else { Err(Error::corrupt(key, reason)) }
 }

@@ -7,6 +7,7 @@ use futures::future::WeakShared;
 use tokio::sync::watch;
 
 use super::chunk::{Fetch, Requested};
+use super::requests::holds;
 
 /// The first requests of a scan. It keeps none of their bytes alive.
 #[derive(Default)]
@@ -74,17 +75,15 @@ impl Role {
     ) -> Option<Vec<Requested>> {
         let Self::Follower(trail) = self else { return None };
         let mut trail = trail.clone();
-        let _leader_may_have_ended = trail.wait_for(|it| it.until >= until).await.map(drop);
-        let (trail, mut found) = (trail.borrow(), Vec::new());
-        for range in wanted {
-            let mut at = range.start;
-            while at < range.end {
-                let has = |it: &&Request| it.file == file && it.range.contains(&at);
-                let Request { range, fetch, .. } = trail.requests.iter().find(has)?;
-                found.push(Requested { range: range.clone(), fetch: fetch.upgrade()? });
-                at = range.end;
-            }
+        if !wanted.is_empty() {
+            let _leader_may_have_ended = trail.wait_for(|it| it.until >= until).await.map(drop);
         }
-        Some(found)
+        let trail = trail.borrow();
+        let find = |wanted: &Range<u64>| {
+            let has = |it: &&Request| it.file == file && holds(&it.range, wanted);
+            let Request { range, fetch, .. } = trail.requests.iter().find(has)?;
+            Some(Requested { range: range.clone(), fetch: fetch.upgrade()? })
+        };
+        wanted.iter().map(find).collect()
     }
 }

@@ -49,7 +49,9 @@ pub(crate) async fn find(
         if !fits || !is_flat(footer, leaf) || chunk.is_checked_only_whole() {
             continue;
         }
-        let all = ChunkBytes::in_windows(&Io::default(), object.clone(), &chunk, MEMORY);
+        let Chunk { range, window_crcs, .. } = chunk;
+        let all =
+            ChunkBytes::in_windows(&Io::default(), object.clone(), range, window_crcs, MEMORY);
         let (mut pages, mut words, mut due) = (Pages::new(all, column), vec![0], 0);
         while pages.values_left > 0 {
             let row = |pages: &Pages| (column.num_values() as u64 - pages.values_left) as u32;

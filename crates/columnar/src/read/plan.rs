@@ -20,7 +20,7 @@ use super::footer::TAIL_BYTES;
 use super::lead::Role;
 use super::object::Counts;
 use super::page_starts::Cut;
-use super::requests::{covering, length, total};
+use super::requests::{covering, holds, hull, least_windows, length, short_enough, total};
 use super::{Input, ScanOptions};
 use crate::io::{Borrower, Credit, Use};
 use crate::{Error, FileFilter};
@@ -294,7 +294,6 @@ impl Planner {
         let usual = if is_last { self.fetched() - self.share(4) } else { self.fetched() / 2 };
         let most = if chunks().any(Chunk::is_checked_only_whole) { self.fetched() } else { usual };
         let ranges = covering(wanted, usual);
-        let bytes = total(&ranges);
         let admit = self.admit(file, &groups, &ranges, Room { usual, most }, credits);
         let (credit, mode) = self.role.wait_for_memory(admit).await;
         let credit = Arc::new(credit);
@@ -308,23 +307,30 @@ impl Planner {
                     chunk.check(&file.object, self.share(4).max(WINDOW_BYTES)).await?;
                 }
                 let spills = groups.iter().any(|group| group.spills);
-                let small =
-                    lacking().filter(|it| !spills && least_windows(it) == length(&it.range));
-                covering(small.map(|chunk| chunk.range.clone()).collect(), 0)
+                covering(short_enough(lacking().filter(|_| !spills), usual), 0)
             }
         };
+        let (mut windowed_bytes, mut windows_room) = (0, usual);
+        for Chunk { range, .. } in lacking() {
+            match ranges.iter().any(|it| holds(it, range)) {
+                true => windows_room = windows_room.saturating_sub(length(range)),
+                false => windowed_bytes += length(range),
+            }
+        }
         let start = |range| Requested::start(io, &file.object, range);
         let requested = followed.unwrap_or_else(|| ranges.into_iter().map(start).collect());
         self.role.note(file.first_row, &requested, until);
 
         let tail = [Requested::at(tail_start, file.tail.clone())];
-        let windows =
-            |chunk, memory| ChunkBytes::in_windows(io, file.object.clone(), &chunk, memory);
+        let windows = |Chunk { range, window_crcs, .. }, memory| {
+            ChunkBytes::in_windows(io, file.object.clone(), range, window_crcs, memory)
+        };
         let chunk_bytes = |chunk: Chunk| {
             let reads = if chunk.range.start < tail_start { &requested[..] } else { &tail };
-            ChunkBytes::whole(file.object.clone(), &chunk, reads).unwrap_or_else(|| {
+            ChunkBytes::whole(&file.object, &chunk, reads).unwrap_or_else(|| {
                 // Each column's share lasts for about the same number of rows.
-                let share = usual as f64 * length(&chunk.range) as f64 / bytes as f64;
+                let share =
+                    windows_room as f64 * length(&chunk.range) as f64 / windowed_bytes as f64;
                 let mut chunk = windows(chunk, share as u64);
                 chunk.request();
                 chunk
@@ -364,13 +370,4 @@ impl Selected {
     fn extent(&self) -> Range<u64> {
         self.all_chunks().map(|chunk| chunk.range.clone()).reduce(hull).unwrap_or(0..0)
     }
-}
-
-/// What a chunk holds at least, since only whole windows can be checked.
-fn least_windows(chunk: &Chunk) -> u64 {
-    length(&chunk.range).min(chunk.window_crcs.len().min(2) as u64 * WINDOW_BYTES)
-}
-
-fn hull(a: Range<u64>, b: Range<u64>) -> Range<u64> {
-    a.start.min(b.start)..a.end.max(b.end)
 }

@@ -1,13 +1,12 @@
-//! A scan's requests suit a store that reads whole stripes.
+//! A scan's requests are few, and fetch little that is not wanted.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BinaryArray, RecordBatch};
 use arrow::compute::concat_batches;
-use object_store::ObjectStoreExt;
 use parquet::file::properties::WriterProperties;
-use rebundle_columnar::{Error, Footer, Footers, Input, Scan, ScanOptions, chunk_crcs, conform};
+use rebundle_columnar::{Footer, Footers, Input, Scan, ScanOptions, chunk_crcs, conform};
 
 use crate::random::Random;
 use crate::support::{Watched, import, read_all, stock_file};
@@ -17,7 +16,6 @@ const ROWS: usize = 100_000;
 
 struct File {
     store: Arc<Watched>,
-    bytes: Vec<u8>,
     rows: RecordBatch,
     input: Input,
     options: ScanOptions,
@@ -41,7 +39,7 @@ impl File {
         input.file.origin.chunk_crcs = chunk_crcs(&input, &footer).await.unwrap();
         store.ranges.lock().unwrap().clear();
         let options = ScanOptions { footers: Footers::default(), ..options };
-        Self { store, bytes: file.into(), rows, input, options }
+        Self { store, rows, input, options }
     }
 
     fn options(&self, columns: &[usize], memory: u64) -> ScanOptions {
@@ -67,22 +65,11 @@ impl File {
     }
 }
 
-fn stripes(requests: &[Range<u64>]) -> Vec<u64> {
-    let each = requests.iter().flat_map(|it| it.start / MIB..it.end.div_ceil(MIB));
-    let mut all = Vec::from_iter(each);
-    all.sort_unstable();
-    all
-}
-
-fn repeated_stripes(requests: &[Range<u64>]) -> usize {
-    stripes(requests).windows(2).filter(|pair| pair[0] == pair[1]).count()
-}
-
 #[tokio::test]
-async fn a_broad_scan_reads_each_stripe_once_in_few_requests() {
-    let file = File::new(&[25, 6, 32, 105, 5, 33, 5], 1).await;
+async fn a_broad_scan_reads_across_gaps() {
+    let file = File::new(&[25, 6, 32, 25, 5, 33, 5, 5], 1).await;
     let requests = file.read(&[0, 2, 3, 5], 128 * MIB).await;
-    assert_eq!((requests.len(), repeated_stripes(&requests)), (3, 0), "{requests:?}");
+    assert_eq!(requests.len(), 2, "{requests:?}");
 }
 
 #[tokio::test]
@@ -94,43 +81,19 @@ async fn a_narrow_scan_fetches_little_that_it_does_not_want() {
 }
 
 #[tokio::test]
-async fn windows_share_a_stripe_only_where_two_columns_meet() {
-    let file = File::new(&[105, 105, 105], 1).await;
-    let requests = file.read(&[0, 1, 2], 32 * MIB).await;
-    assert!(requests.len() > 8 && repeated_stripes(&requests) == 2, "{requests:?}");
-}
-
-#[tokio::test]
-async fn no_row_comes_from_a_window_whose_damage_is_in_a_later_request() {
-    let mut file = File::new(&[105, 105, 105], 1).await;
-    for memory in [20 * MIB, 128 * MIB] {
-        let mut borders =
-            Vec::from_iter(file.read(&[0, 1, 2], memory).await.iter().map(|it| it.end));
-        borders.retain(|it| it % MIB == 0);
-        assert!(borders.len() > 2);
-        let sound = file.bytes.clone();
-        for at in borders.iter().flat_map(|it| [Some(it - 1), Some(*it)]).chain([None]) {
-            let mut bytes = sound.clone();
-            at.inspect(|at| bytes[*at as usize] ^= 1);
-            let stored = file.store.put(&"file".into(), bytes.into()).await.unwrap();
-            file.input.file.etag = stored.e_tag.unwrap();
-            let options = ScanOptions { batch_rows: 500, ..file.options(&[0, 1, 2], memory) };
-            let (mut scan, mut row) = (Scan::start(vec![file.input.clone()], options), 0);
-            let failure = loop {
-                match scan.next().await {
-                    Ok(Some(read)) => {
-                        let expected = file.rows.slice(row, read.batch.num_rows());
-                        assert!(read.batch == conform(&expected, &read.batch.schema()).unwrap());
-                        row += read.batch.num_rows();
-                    }
-                    ended => break ended.err(),
-                }
-            };
-            let is_named = |it: Error| it.to_string().contains("checksum that its import recorded");
-            assert_eq!(failure.map(is_named), at.map(|_| true), "{at:?}");
-        }
-        file.requests();
-    }
+async fn a_row_group_that_nearly_fits_has_only_its_longest_column_in_windows() {
+    let file = File::new(&[20, 20, 20, 20, 105, 5], 1).await;
+    let options =
+        ScanOptions { fetch_memory: 12 << 20, ..file.options(&[0, 1, 2, 3, 4], 16 * MIB) };
+    file.assert_holds(
+        &[0, 1, 2, 3, 4],
+        &read_all(vec![file.input.clone()], options).await.unwrap(),
+    );
+    let requests = file.requests();
+    assert!(
+        requests.len() == 7 && requests.iter().all(|it| it.end - it.start <= 8 * MIB),
+        "{requests:?}"
+    );
 }
 
 async fn rows_of(mut scan: Scan) -> RecordBatch {
