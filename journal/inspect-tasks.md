@@ -35,6 +35,26 @@ A store can take 90 s to show that it has lost a file. So one such file held up 
 | Stream each file's facts | Frees the other commits, but not the place |
 | **Facts by key, and stop after 3 s without progress** | Chosen. The rest are asked about in the other places. A slow file is begun twice |
 
+## Late inspections
+
+A lease lasted as long as its worker's connection. So one slow worker held up every import and index that had a question on it: on 800 slots, one stalled for 409 s.
+
+| Option | Verdict |
+|---|---|
+| A deadline, and then another worker | A wrong guess throws work away, and one that is too short never ends |
+| A backup after a fixed time | It would double every file of 2 GB, and everything while the store is slow |
+| A backup that goes before waiting questions | A stall of the store makes all leases late, and their backups would take every place |
+| **A backup once it takes three times as long as its peers, for its size** | Chosen. It waits behind its asker's other questions until it is eight times late. The first answer stops the others |
+
+Only the last was built. Peers are the open questions of one kind and asker. Until one has been answered, each waits 2 s for every peer. A backup can be backed up in turn, after four times as long.
+A worker that was late is the last to get a lease, since it has few and would otherwise be the first.
+The catalog hears one answer, so it records only the winner's segments. The loser's are strays, which are deleted like those of a failed attempt.
+
+With the inspections of one worker in four at 5% speed, three imports of 847 MB took 12.0 s for 34.2, and 5.4 to 8.2 with no slow worker. That is one run each, on four shared cores.
+The later build also had the [quicker pass](importing-once.md#at-full-size), which saves a fifth of the CPU.
+
+A file of 2 GB is late only after 32 s or more, so a slow worker that has one can still add a minute or two.
+
 ## Imports in place
 
 That commit also left the command reading `s3://` files whole, through the gateway. Now the command only lists them. One worker

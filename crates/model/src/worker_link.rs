@@ -116,6 +116,8 @@ pub enum ToScheduler {
     Heartbeat(Vec<Progress>),
     Report(Report),
     Inspected(TaskId, Inspected),
+    /// It has the memory for so many inspections at once, besides those of runs.
+    InspectionRoom(usize),
     /// For each job, whether the store has shown all its files with their sizes and ETags.
     LookedUp(Vec<(JobId, bool)>),
     /// Lease nothing more: this worker is about to stop.

@@ -86,6 +86,7 @@ fn log_worker(message: &ToScheduler) {
         ToScheduler::Heartbeat(_)
         | ToScheduler::Report(_)
         | ToScheduler::Inspected(..)
+        | ToScheduler::InspectionRoom(_)
         | ToScheduler::LookedUp(_)
         | ToScheduler::Draining => {}
     }

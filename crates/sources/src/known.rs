@@ -1,6 +1,6 @@
 //! Stands in for the files that workers have [examined](crate::examine), so that no check reads them again.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
@@ -117,8 +117,11 @@ pub(crate) async fn confirm(
         let found = store.head(&Path::parse(&file.key).ok()?).await.ok()?;
         (found.size == file.bytes && found.e_tag == Some(file.etag)).then_some(known)
     };
-    let looks = inputs.iter().cloned().zip(known).map(look).collect_vec();
-    stream::iter(looks).buffered(LOOKUPS_AT_ONCE).collect().await
+    let looks = inputs.iter().cloned().zip(known).map(look).enumerate();
+    let looks = looks.map(|(at, look)| future::join(future::ready(at), look)).collect_vec();
+    // A late answer must not keep later looks from starting.
+    let found = stream::iter(looks).buffer_unordered(LOOKUPS_AT_ONCE);
+    found.collect::<BTreeMap<_, _>>().await.into_values().collect()
 }
 
 #[cfg(test)]

@@ -76,6 +76,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
         slots: vec![None; identity.slots as usize],
         state: WorkerState::new(identity),
         inspectors: Inspectors::new(launcher.clone(), inspections),
+        inspection_room: inspections,
         cache: Cache::start(&settings, &mut launcher, metrics.cache_bytes.clone()),
         launcher,
         inspections: HashMap::new(),
@@ -112,6 +113,7 @@ struct Worker {
     state: WorkerState,
     launcher: Launcher,
     inspectors: Inspectors,
+    inspection_room: usize,
     cache: Option<Cache>,
     slots: Vec<Option<SlotControl>>,
     inspections: HashMap<TaskId, AbortHandle>,
@@ -126,8 +128,9 @@ impl Worker {
         match input {
             Input::Event(event) => self.step(event),
             Input::Connected(scheduler) => {
-                self.scheduler = Some(scheduler);
+                self.scheduler = Some(scheduler.clone());
                 self.step(Event::Connected);
+                scheduler.send(ToScheduler::InspectionRoom(self.inspection_room));
             }
             Input::SlotIsDue(_) if self.state.is_draining() => {}
             Input::SlotIsDue(slot) => {

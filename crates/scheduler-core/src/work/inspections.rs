@@ -43,6 +43,8 @@ pub(crate) struct Inspections {
     waiting: BTreeMap<Asker, BTreeSet<Turn>>,
     leases: BTreeMap<TaskId, Lease>,
     rests: BTreeMap<WorkerId, Rest>,
+    /// How many each worker has the memory for, of askers other than runs.
+    room: BTreeMap<WorkerId, usize>,
     peers: Peers,
     /// The workers that have been late since their last answer. They are the last to get a lease.
     laggards: BTreeSet<WorkerId>,
@@ -90,6 +92,22 @@ impl Inspections {
 
     pub fn is_linked(&self) -> bool {
         self.had_workers.is_some()
+    }
+
+    pub(super) fn set_room(&mut self, worker: WorkerId, room: usize) {
+        self.room.insert(worker, room);
+        self.has_changed = true;
+    }
+
+    /// A process computes for only half of its time, so idle slots lend their cores to more.
+    fn places(&self, (id, worker): (&WorkerId, &Worker), of_runs: bool) -> usize {
+        let own = worker.inspection_places();
+        if of_runs || own == 0 {
+            return own;
+        }
+        let idle = (worker.slots as usize).saturating_sub(worker.computing());
+        let room = self.room.get(id).copied().unwrap_or(0);
+        (own + idle / SLOTS_PER_PLACE as usize).min(room).max(own)
     }
 
     fn enqueue(&mut self, id: InspectionId, can_wait: bool) {
@@ -276,6 +294,7 @@ impl Scheduler {
         }
         self.enqueue_late_inspections();
         self.inspections.laggards.retain(|worker| self.fleet.workers.contains_key(worker));
+        self.inspections.room.retain(|worker, _| self.fleet.workers.contains_key(worker));
         self.inspections.rests.retain(|worker, _| self.fleet.workers.contains_key(worker));
         // A worker may have come or rested, too.
         self.inspections.has_changed = true;
@@ -337,7 +356,7 @@ impl Scheduler {
         let with_room = self.fleet.workers.iter().filter_map(|(id, worker)| {
             let link = worker.link.filter(|_| all_rest || !is_resting(*id))?;
             let taken = by_link.get(&link).copied().unwrap_or(0);
-            let free = worker.inspection_places().saturating_sub(taken);
+            let free = self.inspections.places((id, worker), of_runs).saturating_sub(taken);
             (free > 0).then_some((
                 id,
                 link,

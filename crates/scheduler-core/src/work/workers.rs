@@ -45,6 +45,7 @@ impl Scheduler {
             }
             ToScheduler::LookedUp(found) => self.on_looked_up(link, found),
             ToScheduler::Inspected(task, inspected) => self.on_inspected(link, task, inspected),
+            ToScheduler::InspectionRoom(room) => self.inspections.set_room(id, room),
             ToScheduler::Report(Report::Result(result)) => {
                 self.for_run(result.attempt.job.run.clone(), |it| it.on_result(id, result))
             }

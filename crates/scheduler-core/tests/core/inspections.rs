@@ -69,9 +69,13 @@ impl Scene {
     }
 
     fn join(&mut self, number: u64) {
+        self.join_with(number, 1);
+    }
+
+    fn join_with(&mut self, number: u64, slots: u32) {
         let (worker, host) = (WorkerId(Uuid::from_u128(number.into())), String::new());
         let hello =
-            Hello { worker, host, pid: number as u32, slots: 1, holding: vec![], results: vec![] };
+            Hello { worker, host, pid: number as u32, slots, holding: vec![], results: vec![] };
         self.step(Event::FromWorker { link: LinkId(number), message: ToScheduler::Hello(hello) });
     }
 
@@ -272,4 +276,23 @@ fn a_backup_that_fails_leaves_the_first_attempt_to_answer() {
         (scene.leased(), scene.answers),
         (vec![7; 2], vec![(7, Ok(Encoded::new(&"first")))])
     );
+}
+
+#[test]
+fn idle_slots_lend_places_to_users_as_far_as_their_worker_has_the_memory() {
+    for (room, places) in [(1, 4), (6, 6), (20, 8)] {
+        let mut scene = Scene::new();
+        scene.step(Event::LinkClosed(LinkId(1)));
+        scene.join_with(2, 16);
+        scene.beating = vec![LinkId(2)];
+        scene.step(Event::FromWorker {
+            link: LinkId(2),
+            message: ToScheduler::InspectionRoom(room),
+        });
+        scene.ask(&user("ann"), 0..20);
+        scene.ask(&user("bob"), [20]);
+        assert_eq!(scene.leases.len(), places);
+        scene.ask(&run("r"), 30..40);
+        assert_eq!(scene.leases.len(), places + 4);
+    }
 }

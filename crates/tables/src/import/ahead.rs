@@ -3,6 +3,7 @@
 //! The catalog keeps what they find, so an import that was interrupted goes on where it stopped.
 
 use std::cell::RefCell;
+use std::cmp::Reverse;
 use std::collections::HashMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -43,21 +44,23 @@ pub async fn examine(
     let (done, due): (Vec<_>, _) =
         files.into_iter().partition(|it| done.contains(&it.unread(&bucket).id()));
     done.iter().for_each(|_| progress.file_done());
-    let due = batches(due, EXAMINED_AT_ONCE, |it| it.bytes);
-    let requests = due.chunks((due.len() / (2 * REQUESTS_AT_ONCE)).clamp(1, MAX_BATCHES));
-    let ask = |batches: &[Vec<StoredFile>]| {
-        let request = DraftRequest {
-            bucket: bucket.clone(),
-            files: batches.concat(),
-            options: options.clone(),
-        };
+    let ask = |files| {
+        let request = DraftRequest { bucket: bucket.clone(), files, options: options.clone() };
         async move {
             client.examine(table, &request).await?;
             request.files.iter().for_each(|_| progress.file_done());
             anyhow::Ok(())
         }
     };
-    stream::iter(requests).map(ask).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
+    stream::iter(requests(due)).map(ask).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
+}
+
+/// Large files go first, and together. They take longest, and a request lasts as long as its slowest file.
+fn requests(mut files: Vec<StoredFile>) -> Vec<Vec<StoredFile>> {
+    files.sort_by_key(|it| Reverse(it.bytes.max(EXAMINED_AT_ONCE.1)));
+    let all = batches(files, EXAMINED_AT_ONCE, |it| it.bytes);
+    let each = (all.len() / (2 * REQUESTS_AT_ONCE)).clamp(1, MAX_BATCHES);
+    all.chunks(each).map(<[_]>::concat).collect()
 }
 
 /// Uploads local files, each batch of which workers examine once it has landed. Gives each file's upload, and
@@ -170,5 +173,22 @@ impl<D: Destination> Examiner for &Ahead<'_, D> {
             all.extend(facts.map(|it| FileFacts { id, ..it }));
         }
         Ok(all)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_hot_bundles_of_a_long_history_take_only_the_first_two_requests() {
+        let file = |at: u64| {
+            let bytes = if at.is_multiple_of(657) { 2 << 30 } else { 25 << 20 };
+            StoredFile { key: at.to_string(), bytes, etag: String::new(), projection: None }
+        };
+        let all = requests((0..42_000).map(file).collect());
+        let hot = all.iter().map(|it| it.iter().filter(|it| it.bytes > 1 << 30).count());
+        assert_eq!(Vec::from_iter(hot.take(3)), [32, 32, 0]);
+        assert_eq!(all.concat().len(), 42_000);
     }
 }

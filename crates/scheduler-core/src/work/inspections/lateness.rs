@@ -16,6 +16,8 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 const LATE: u32 = 3;
 /// Each further backup waits so many times as long as the one before it.
 const BACKOFF: u32 = 4;
+/// A question of this length, such as the check of 8,000 files, takes as long as a batch.
+const LIST_BYTES: f64 = 8e6;
 const REMEMBERED_ANSWERS: usize = 32;
 
 /// A group is forgotten with its last question.
@@ -67,5 +69,6 @@ fn key(job: &InspectJob) -> (Asker, String) {
 
 /// In ordinary batches of files. A smaller one may take as long, since it mostly waits.
 fn size(job: &InspectJob) -> f64 {
-    (job.work.bytes as f64 / EXAMINED_AT_ONCE.1 as f64).clamp(1.0, 1e4)
+    let of_files = job.work.bytes as f64 / EXAMINED_AT_ONCE.1 as f64;
+    of_files.max(job.question.bytes() as f64 / LIST_BYTES).clamp(1.0, 1e4)
 }
