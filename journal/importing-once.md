@@ -37,10 +37,28 @@ and hashes 3.0: those were 38 commands, each of which waited for the last to be 
 | 4,200 | 585, 599, 601 | 688, 771, 724 |
 | 12,000 | | 912, 913 |
 
-So 1,000 is missed, since the phases follow one another. It reads 1.06 times the bytes, or 1.01 for files of 6 MB. Filters are written later, for files of 1 MiB or more, and read another 0.08.
+So 1,000 is missed, since the phases follow one another. It reads 1.06 times the bytes, or 1.01 for files of 6 MB. Filters were then written later, and read another 0.08 of that chain, or 0.53 of one with transactions and traces.
 
 A local import of twenty files and 1.7 GB made 148 MB/s twice, where the command, the store and all nodes shared four cores and the machine's load was over 200. The aim is 500.
 Examining alone costs 11.5 ms of CPU a MB in place, since it decodes every column, which bounds four cores to 350 MB/s. And files of this size were read 1.8 times.
+
+## At full size
+
+On 800 slots, two tables of 42,000 files took 255 s, where the store needs 110 s for all four. Reading the path showed these. Only the last two could be measured on one machine.
+
+| What stood in the way | Change | Gain by itself |
+|---|---|---|
+| A user has 32 requests under way, and each lasts as long as its slowest file. One in four had a hot file, so soon all waited for one | Large files go first, and together | Computed: 192 hot files of a minute each held the 32 requests for 360 s. They now take six |
+| A worker had one place for every four slots, and a process waits for the store about half of its time | Idle slots lend as many places again, if the worker has the memory | Not shown. With eight batches and a distant store it was 17.4 s for 17.0, most of it in the steps after the examination |
+| Each batch left an object of facts, 8,400 for one table, and four later steps fetched them all, 32 at a time | One object for up to 192 files | Computed: 260 to 520 objects |
+| The second look at each file, and those fetches, took answers in order, so one late answer held up the window | They take them as they come | Not measured |
+| Traces repeat their index, so each file was scanned several times more for copies. They cost 20 ms of CPU a MB, and logs 11 | The one pass shows that the calls of each transaction differ | Together with the next: 14.2 and 15.1 s of CPU for 18.2 and 18.1 |
+| Filters read the sources again | The pass [makes them](skipping-bundles.md#in-the-imports-pass) | It reads 1.11 times the bytes, for 1.65 |
+
+The figures are of 48 files and 847 MB of `bench/mixed`, on four shared cores, with test builds.
+
+What is left is CPU, at about 15 ms a MB with filters, which is 86 s for 2.3 TB on 400 cores. Most of it decodes every column and sums its values. After the examination, the draft, the check and
+the recording of 42,000 tiny files took 15 s, one after another. One file has one core: 407 MB took 14 s.
 
 ## Limits
 

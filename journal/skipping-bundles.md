@@ -66,3 +66,21 @@ Not built: walking the page headers, which takes a request for each page; and cu
 | An event that every bundle has (`name_registrations`) | 592 | 1.4 | 1.5 |
 
 A model that has rows everywhere gains nothing. In a crowd, the broad models fetch every column anyway, and only the first step counts.
+
+## In the import's pass
+
+Filters that were built in the background read 0.53 of the sources again, since a selector comes with all of `input`. An import's examination decodes those columns anyway.
+But it runs before a new table has an ID, and so a folder.
+
+| Option | Verdict |
+|---|---|
+| Send each filter to the catalog with the file's facts | Gigabytes of JSON through the scheduler and the catalog, for 126,000 files |
+| Choose the table's ID before the examination | A refused import would leave a folder that no table owns |
+| **Stage it under `import-pages/`, and move it in the background** | Chosen. It costs three small requests a file. What is never moved expires, and a filter that is not there is built as before |
+
+A staged filter's key has the file's identity, its block column, and the checksums of the bytes that the pass saw. So it is moved only if the import recorded those same bytes, even if
+two attempts examined the file. The pass makes none if it reads one of the columns in another type than the file has.
+
+Three imports of 847 MB read 1.11 times their bytes, for 1.65. With the store 60 ms away, their filters were ready 1 s after them, for 15 s.
+
+An analyst's import is examined with keys that cannot write, so its filters are still built in the background. The page starts of a file that is too large for memory cost another read of its large row groups.

@@ -1,5 +1,7 @@
 //! Has workers give each imported file its [filter](FileFilter), and deletes those of files that have gone.
 //!
+//! Most have been made when the file was examined, and are only moved into the table's folder.
+//!
 //! Filters are a cache, so no record names them and no import waits for them. The store says which there
 //! are when a catalog starts. So the imports of earlier releases get theirs in the same way.
 
@@ -7,6 +9,8 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use rebundle_catalog_core::records::{Table, TableKind};
 use rebundle_catalog_core::{Records, Result, coverage, read};
 use rebundle_columnar::{FileFilter, FilterBuilder, scan_schema};
@@ -16,6 +20,7 @@ use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{BlockRange, TableId, layout};
 use tokio::time::{Instant, sleep};
 
+use crate::import::ledger::staged_filters;
 use crate::{Shared, stored};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -24,6 +29,7 @@ const REST: u32 = 100;
 const RETRY_AFTER: Duration = Duration::from_secs(60);
 /// So that a user's import never waits long for a worker's place.
 const SMALLER_BATCHES: u64 = 8;
+const MOVED_AT_ONCE: usize = 64;
 /// Whose files are in memory at once.
 const BLOCKS_AT_ONCE: u64 = 4_000_000;
 
@@ -40,21 +46,32 @@ struct Known {
 
 pub async fn keep_current(shared: Shared) {
     let mut all = HashMap::<TableId, Known>::new();
+    let versions = Family::<[(&str, String); 1], Gauge>::default();
+    shared.node.metrics(|registry| {
+        let help = "The last version of each import whose filters have all been written";
+        registry.register("catalog_filtered_version", help, versions.clone());
+    });
     loop {
         sleep(LOOK_EVERY).await;
         let Ok(mut tables) = stored::read(&shared.state, read::tables).await else { continue };
         tables.retain(gains_by_filters);
         all.retain(|id, _| tables.iter().any(|it| it.id == *id));
-        for table in tables {
+        for table in &tables {
             let known = all.entry(table.id).or_default();
             if known.version != Some(table.version)
                 && known.rests_until.is_none_or(|it| it <= Instant::now())
             {
-                let rest = known.pass(&shared, &table).await.unwrap_or_else(|problem| {
+                let rest = known.pass(&shared, table).await.unwrap_or_else(|problem| {
                     tracing::warn!(table = %table.name, %problem, "filters will be written later");
                     RETRY_AFTER
                 });
                 known.rests_until = Some(Instant::now() + rest);
+            }
+        }
+        versions.clear();
+        for Table { id, name, .. } in tables {
+            if let Some(version) = all[&id].version {
+                versions.get_or_create(&[("table", name.to_string())]).set(version.0 as i64);
             }
         }
         let files = all.values().filter_map(|it| it.stored.as_ref()).map(HashSet::len);
@@ -124,10 +141,18 @@ impl Known {
         };
         let key = |file: &SourceFile| FileFilter::key(table.id, file);
         files.retain(|it| !stored.contains(&key(it)) && !self.hopeless.contains(&key(it)));
-        let question = |files| WriteFilters { table: table.pin(), files };
+        let of_staged = |files: &[SourceFile]| WriteFilters {
+            table: table.pin(),
+            files: files.to_vec(),
+            staged_in: Some(staged_filters(&table.name)),
+        };
+        let moves = files.chunks(MOVED_AT_ONCE).map(of_staged).collect();
+        let unstaged =
+            HashSet::<_>::from_iter(shared.inspector.ask_all(None, Asker::Upkeep, moves).await?);
+        let question = |files| WriteFilters { table: table.pin(), files, staged_in: None };
         let ask = shared.inspector.ask_in_batches(
             Asker::Upkeep,
-            files.clone(),
+            files.iter().filter(|it| unstaged.contains(&it.key)).cloned().collect(),
             |it| it.bytes.saturating_mul(SMALLER_BATCHES),
             question,
         );

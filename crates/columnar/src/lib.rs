@@ -16,7 +16,7 @@ mod weight;
 mod write;
 
 pub use error::Error;
-pub use filter::{FileFilter, FilterBuilder, Filters, OneOf, Part};
+pub use filter::{FileFilter, FilterBuilder, Filters, OneOf, PageStarts, Part};
 pub use io::{Io, Limits};
 pub use partial::{PartialWriter, read_partials};
 pub use read::{

@@ -160,14 +160,16 @@ impl Question for FindChecksums {
 pub struct WriteFilters {
     pub table: crate::table::TablePin,
     pub files: Vec<SourceFile>,
+    /// Move those that examinations have left in this folder, and read no file.
+    pub staged_in: Option<String>,
 }
 
 impl Question for WriteFilters {
-    /// The keys of the files that cannot be read.
+    /// The keys of the files that have got none: it was not staged, or they cannot be read.
     type Facts = Vec<String>;
 
     fn bytes(&self) -> u64 {
-        total(self.files.iter().map(|it| it.bytes))
+        total(self.files.iter().filter(|_| self.staged_in.is_none()).map(|it| it.bytes))
     }
 }
 

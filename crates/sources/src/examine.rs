@@ -1,24 +1,28 @@
-//! Fetches each new file of an import once, and finds all its facts in one pass over its rows.
+//! Fetches each new file of an import once, and finds all its facts and its filter in one pass over its rows.
 
 use std::slice::from_ref;
 use std::sync::{Arc, Mutex};
 
-use arrow::array::{Array, AsArray, RecordBatch};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::array::RecordBatch;
+use arrow::datatypes::FieldRef;
+use futures::future::{OptionFuture, join};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
-use rebundle_columnar::Input;
+use rebundle_columnar::{
+    FileFilter, FilterBuilder, Footer, Input, PageStarts, little_endian_columns,
+};
 use rebundle_model::inspection::{CountsKept, ExamineFiles, FileFacts, RowFacts};
 use rebundle_model::layout::UploadKey;
-use rebundle_model::schema::SourceColumn;
+use rebundle_model::schema::{Columns, SourceColumn};
+use rebundle_model::table::SourceFile;
 use rebundle_model::{Coverage, Problem, ProblemKind};
 use tokio::sync::Semaphore;
 
 use crate::chains::{self, Found};
-use crate::columns::{block_hash, is_whole};
+use crate::columns::block_hash;
+use crate::copies::Order;
 use crate::counting::Counting;
 use crate::coverage::Presence;
 use crate::kept_rows::{self, Summing};
@@ -42,9 +46,10 @@ pub async fn files(
     let (question, kept) = (Arc::new(question), Arc::new(Mutex::new(CountsKept::default())));
     let most = u32::try_from(memory / KIB).unwrap_or(u32::MAX);
     let room = Arc::new(Semaphore::new(most as usize));
+    let data = question.filters.as_ref().map(|_| access.open(access.data_bucket())).transpose()?;
     let examine = |stored: Input| {
-        let (access, question, room, kept) =
-            (access.clone(), question.clone(), room.clone(), kept.clone());
+        let (access, question, room, kept, data) =
+            (access.clone(), question.clone(), room.clone(), kept.clone(), data.clone());
         async move {
             // Its pieces are copied once, to be joined.
             let size = stored
@@ -52,18 +57,22 @@ pub async fn files(
                 .bytes
                 .saturating_add(stored.file.bytes.min(PIECE_BYTES * PIECES_AT_ONCE as u64));
             let size = u32::try_from(size.div_ceil(KIB)).ok().filter(|it| *it <= most);
-            let _credit = room.acquire_many(size.unwrap_or(0)).await?;
+            let credit = room.acquire_many(size.unwrap_or(0)).await?;
             let found = async {
                 let input = if size.is_some() { fetch(&stored).await? } else { stored.clone() };
-                one(&access, &question, input).await
+                one(&access, &question, input, &stored.file.etag).await
             };
-            let (mut facts, rows) = match found.await {
+            let Findings { mut facts, rows, filter } = match found.await {
                 Ok(found) => found,
                 Err(outage @ Problem { kind: ProblemKind::Unavailable, .. }) => {
                     return Err(outage.into());
                 }
                 Err(_) => return Ok(None),
             };
+            drop(credit);
+            if let Some((data, (key, filter))) = data.zip(filter) {
+                let _is_built_later_instead = data.put(&key.into(), filter.into()).await;
+            }
             facts.id = stored.file.id();
             kept.lock().expect("no holder panics").admit(&mut facts);
             let rows = if facts.counts.is_some() { rows } else { RowFacts::default() };
@@ -99,26 +108,39 @@ async fn fetch(Input { store, file }: &Input) -> Result<Input, Problem> {
     Ok(Input { store, file })
 }
 
+struct Findings {
+    facts: FileFacts,
+    rows: RowFacts,
+    /// With the key to stage it under.
+    filter: Option<(String, Vec<u8>)>,
+}
+
+/// The `input` may be a copy of the file that has this `etag` in the store.
 async fn one(
     access: &dyn Buckets,
     question: &ExamineFiles,
     mut input: Input,
-) -> Result<(FileFacts, RowFacts), Problem> {
+    etag: &str,
+) -> Result<Findings, Problem> {
     let ExamineFiles { block_column, previous, options, .. } = question;
     let footer = footer(&input).await?;
     input.file.rows = footer.rows();
     checksums::record(&mut input, &footer).await?;
     let mut file = File::examine(input.file.key.clone(), input, &footer, block_column).await?;
     let columns = draft::columns((&[&file], &[]), previous.as_ref(), options).await?;
-    let Pass { counting, order, hashes, summing } =
-        Pass::over(question, &file.input, &columns).await?;
+    let filter = filter_builder(question, &file.input.file, &footer, &columns);
+    let page_starts = filter.is_some().then(|| PageStarts::find(&file.input, &footer));
+    let (pass, page_starts) =
+        join(Pass::over(question, &file.input, &columns, filter), OptionFuture::from(page_starts))
+            .await;
+    let Pass { counting, order, hashes, summing, filter } = pass?;
     let (counts, hashes) = (counting.finish(), hashes.map(|it| it.and_then(Found::unless_forked)));
     let held = Presence::of(&counts)?.bounds();
     file.input.file.blocks = held.unwrap_or(file.input.file.blocks);
 
     let has_one_fork =
         block_hash(&columns).is_none() || chains::has_hashes(&columns) && hashes[0].is_some();
-    let has_no_copies = order.is_rising && has_one_fork || {
+    let has_no_copies = order.shows_no_copies() && has_one_fork || {
         let (files, coverage) = (from_ref(&file), &Coverage::default());
         let version = Version { access, files, columns: &columns, block_column, coverage };
         let earlier = copies::Earlier { files: &[], is_appended_to: false };
@@ -127,6 +149,11 @@ async fn one(
             outcome => outcome.is_ok(),
         }
     };
+    let listed = SourceFile { etag: etag.into(), ..file.input.file.clone() };
+    let filter = filter.and_then(|it| {
+        let key = FileFilter::staged_key(question.filters.as_ref()?, &listed, block_column);
+        Some((key, it.finish(&listed, page_starts?.ok()?)?))
+    });
     let folder = chains::of_folder(&file.input.file).map(Into::into);
     let names = footer.schema().fields().iter().map(|it| it.name());
     let facts = FileFacts {
@@ -145,7 +172,26 @@ async fn one(
         read_as: known::read_as(&columns),
         has_no_copies,
     };
-    Ok((facts, RowFacts { folder, hashes, sums: summing.map(Summing::with_apart) }))
+    let rows = RowFacts { folder, hashes, sums: summing.map(Summing::with_apart) };
+    Ok(Findings { facts, rows, filter })
+}
+
+/// None unless a pass with these `columns` shows it all that it takes, as that is stored.
+fn filter_builder(
+    question: &ExamineFiles,
+    file: &SourceFile,
+    footer: &Footer,
+    columns: &[SourceColumn],
+) -> Option<FilterBuilder> {
+    question.filters.as_ref().filter(|_| FileFilter::suits(file))?;
+    let shown = columns::schema(columns).ok()?;
+    let reversed = little_endian_columns(&Columns::Imported(columns.to_vec()));
+    let builder = FilterBuilder::new(footer, &question.block_column, &reversed);
+    let taken = builder.columns().fields();
+    let is_shown = |it: &FieldRef| {
+        shown.field_with_name(it.name()).is_ok_and(|shown| shown.data_type() == it.data_type())
+    };
+    (!taken.is_empty() && taken.iter().all(is_shown)).then_some(builder)
 }
 
 /// All that is learnt from a file's rows.
@@ -154,6 +200,7 @@ struct Pass {
     order: Order,
     hashes: [Option<Found>; 2],
     summing: Option<Summing>,
+    filter: Option<FilterBuilder>,
 }
 
 impl Pass {
@@ -161,6 +208,7 @@ impl Pass {
         ExamineFiles { block_column, stamps, .. }: &ExamineFiles,
         input: &Input,
         columns: &[SourceColumn],
+        filter: Option<FilterBuilder>,
     ) -> Result<Self, Problem> {
         let _turn = SCANS.acquire().await;
         let summing = kept_rows::can_be_overwritten(&input.file)
@@ -170,18 +218,22 @@ impl Pass {
             order: Order::of(columns)?,
             hashes: Found::of_all(columns),
             summing: summing.transpose()?,
+            filter,
         };
         // The owner of an upload can still mend it, so all of it is decoded.
         let mut read = columns.to_vec();
         if pass.summing.is_none() && UploadKey::parse(&input.file.key).is_none() {
             let hashes = pass.hashes.iter().flatten().flat_map(Found::columns).map(|it| &it.name);
-            let wanted = Vec::from_iter(hashes.chain(&pass.order.index).chain([block_column]));
+            let filtered = pass.filter.iter().flat_map(|it| it.columns().fields());
+            let others = pass.order.columns().chain(filtered.map(|it| it.name()));
+            let wanted = Vec::from_iter(hashes.chain(others).chain([block_column]));
             read.retain(|it| wanted.contains(&&it.name));
         }
         let folder = chains::of_folder(&input.file);
         let add = |batch: &RecordBatch, blocks: &[i64]| {
             pass.counting.add(blocks);
             pass.order.add(batch, blocks);
+            pass.filter.iter_mut().for_each(|it| it.add(batch));
             for found in pass.hashes.iter().flatten() {
                 found.add(batch, blocks, folder).map_err(|it| Problem::invalid(it.to_string()))?;
             }
@@ -189,32 +241,5 @@ impl Pass {
         };
         blocks::scan(input.clone(), read, block_column, None, add).await?;
         Ok(pass)
-    }
-}
-
-/// Rows that rise by block and index repeat none, and that is how most files have them.
-struct Order {
-    index: Option<String>,
-    last: (i64, i64),
-    is_rising: bool,
-}
-
-impl Order {
-    fn of(columns: &[SourceColumn]) -> Result<Self, Problem> {
-        let index = copies::index_of(columns);
-        let is_rising =
-            columns::schema(index.as_slice())?.fields().iter().all(|it| is_whole(it.data_type()));
-        Ok(Self { index: index.map(|it| it.name), last: (-1, -1), is_rising })
-    }
-
-    fn add(&mut self, batch: &RecordBatch, blocks: &[i64]) {
-        let Some(index) = self.index.as_ref().filter(|_| self.is_rising) else { return };
-        let index = cast(&batch[index], &DataType::Int64).ok().filter(|it| it.null_count() == 0);
-        self.is_rising = index.is_some_and(|index| {
-            let mut keys = blocks.iter().zip(index.as_primitive::<Int64Type>().values());
-            keys.all(|(&block, &index)| {
-                index >= 0 && std::mem::replace(&mut self.last, (block, index)) < self.last
-            })
-        });
     }
 }

@@ -1,6 +1,6 @@
 //! Has workers examine an import's new files, and keeps what they find until the import is recorded.
 //!
-//! Each batch's facts are an object in the data bucket, named by its content. So a draft and the check after
+//! The facts of a few batches are an object in the data bucket, named by its content. So a draft and the check after
 //! it read each file once between them, also across a takeover or a second try. They are only a cache: a file
 //! whose facts are lost is read again.
 
@@ -31,7 +31,9 @@ use super::pages::FOLDER;
 use crate::bucket::Bucket;
 use crate::{Shared, stored};
 
-const BATCHES_AT_ONCE: usize = 1024;
+/// Batches, and their files. Every later step of the import fetches every object.
+const IN_ONE_OBJECT: (usize, u64) = (32, 192);
+const GROUPS_AT_ONCE: usize = 1024;
 const OBJECTS_AT_ONCE: usize = 32;
 
 /// Examine files ahead of their import
@@ -82,6 +84,11 @@ fn folder((caller, table): (&Caller, &TableName)) -> String {
     format!("{FOLDER}_examined/{}/{table}/", caller.name())
 }
 
+/// Where examinations leave filters, since a new table has no folder yet. Any that stay there expire as pages do.
+pub fn staged_filters(table: &TableName) -> String {
+    format!("{FOLDER}_filters/{table}/")
+}
+
 /// An object has two lines: the facts of its files, and those of their rows.
 async fn line<T: DeserializeOwned>(bucket: &Bucket, key: Key, number: usize) -> Option<Vec<T>> {
     let name: Digest = key.filename()?.parse().ok()?;
@@ -97,8 +104,9 @@ impl Ledger {
         let keys =
             bucket.list(folder(owner)).map_ok(|it| it.location).try_collect::<Vec<_>>().await;
         let mut ledger = Self { objects: keys.unwrap_or_default(), ..Self::default() };
-        let reads = Vec::from_iter(ledger.objects.iter().map(|it| line(bucket, it.clone(), 0)));
-        let mut found = stream::iter(reads).buffered(OBJECTS_AT_ONCE).enumerate();
+        let read = |(place, key)| future::join(future::ready(place), line(bucket, key, 0));
+        let reads = Vec::from_iter(ledger.objects.iter().cloned().enumerate().map(read));
+        let mut found = stream::iter(reads).buffer_unordered(OBJECTS_AT_ONCE);
         while let Some((place, facts)) = found.next().await {
             ledger.add(facts.unwrap_or_default(), Some(place));
         }
@@ -143,31 +151,38 @@ impl Ledger {
             block_column,
             listing: Listing::default(),
         });
+        let (keys, asker) =
+            (super::keys_of(caller, shared.node.settings())?, Asker::User(caller.name()));
+        // An analyst's keys cannot write.
+        let stages_filters = shared.node.settings().catalog.filters && keys.is_none();
         let none = ExamineFiles {
             files: Vec::new(),
             block_column,
             previous,
             options: options.clone(),
             stamps,
+            filters: stages_filters.then(|| staged_filters(table)),
         };
-        let (keys, asker) =
-            (super::keys_of(caller, shared.node.settings())?, Asker::User(caller.name()));
         shared.inspector.admit(&asker).await?;
         let ask = |files| {
-            let asked = shared.inspector.send(
+            shared.inspector.send(
                 keys.clone(),
                 asker.clone(),
                 ExamineFiles { files, ..none.clone() },
-            );
+            )
+        };
+        let ask_and_keep = |group: Vec<Vec<SourceFile>>| {
+            let asked = future::try_join_all(group.into_iter().map(ask));
             async move {
-                let (facts, rows): (Vec<_>, Vec<_>) = asked.await?.into_iter().unzip();
+                let (facts, rows): (Vec<_>, Vec<_>) = asked.await?.into_iter().flatten().unzip();
                 let key = keep(&shared.bucket, &folder(owner), &facts, rows).await;
                 Result::Ok((facts, key))
             }
         };
-        let asks =
-            Vec::from_iter(batches(files, EXAMINED_AT_ONCE, |it| it.bytes).into_iter().map(ask));
-        let mut answers = stream::iter(asks).buffer_unordered(BATCHES_AT_ONCE);
+        let all = batches(files, EXAMINED_AT_ONCE, |it| it.bytes);
+        let groups = batches(all, IN_ONE_OBJECT, |batch| batch.len() as u64);
+        let asks = Vec::from_iter(groups.into_iter().map(ask_and_keep));
+        let mut answers = stream::iter(asks).buffer_unordered(GROUPS_AT_ONCE);
         while let Some((facts, key)) = answers.try_next().await? {
             self.add(facts, key.is_some().then_some(self.objects.len()));
             self.objects.extend(key);

@@ -1,10 +1,11 @@
 //! Makes a file's filter from its rows.
 
+use std::iter::zip;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use rebundle_model::BlockRange;
 use rebundle_model::table::SourceFile;
 
@@ -18,17 +19,34 @@ use crate::{Error, Footer, Input, Scan, ScanOptions};
 const MAX_KEYS: usize = 1 << 18;
 
 pub struct FilterBuilder {
-    name: u128,
     block_column: String,
     columns: SchemaRef,
     /// For each column, the keys of the open row group, unless they cannot be told.
     open: Vec<(Kind, Option<Keys>)>,
-    /// The rows and blocks of the row groups that are left, the open one last.
-    left: Vec<(usize, BlockRange)>,
-    /// By row group, each leaf's.
-    page_starts: HashMap<usize, Vec<(usize, Vec<u32>)>>,
-    directory: Vec<Directory>,
-    sections: Vec<u32>,
+    /// The rows that each open or later row group has left, the open one last.
+    left: Vec<usize>,
+    /// Those of every row group, if its statistics have them.
+    blocks: Vec<Option<BlockRange>>,
+    /// The keys of the row groups that have been seen whole.
+    sections: Vec<Vec<u32>>,
+}
+
+/// For each row group, the part of its section that has its [page starts](page_starts).
+pub struct PageStarts(Vec<Vec<u32>>);
+
+impl PageStarts {
+    /// Reads the pages of any large row group.
+    pub async fn find(input: &Input, footer: &Footer) -> Result<Self, Error> {
+        let mut groups = Vec::new();
+        for group in 0..footer.metadata().num_row_groups() {
+            let leaves = page_starts::find(input, footer, group).await?.into_iter();
+            let tagged = leaves.flat_map(|(leaf, words)| {
+                [PAGE_STARTS + leaf as u32, words.len() as u32].into_iter().chain(words)
+            });
+            groups.push(tagged.collect());
+        }
+        Ok(Self(groups))
+    }
 }
 
 #[derive(Default)]
@@ -44,30 +62,27 @@ impl FilterBuilder {
     }
 
     /// Takes the footer with the file's projection. The bytes of `reversed` columns are not those that SQL sees.
-    pub fn new(
-        file: &SourceFile,
-        footer: &Footer,
-        block_column: &str,
-        reversed: &[String],
-    ) -> Self {
+    pub fn new(footer: &Footer, block_column: &str, reversed: &[String]) -> Self {
         let fields = footer.schema().fields().iter().filter(|it| !reversed.contains(it.name()));
         let fields = fields.map(|it| Field::new(it.name(), scan_type(it.data_type()), true));
         let (open, fields): (_, Vec<_>) =
             fields.filter_map(|it| Some(((Kind::of(&it)?, Some(Keys::default())), it))).unzip();
-        let groups = footer.metadata().row_groups().iter().enumerate().rev();
-        let blocks = |at| footer.group_bounds(at, block_column).unwrap_or(file.blocks);
+        let groups = footer.metadata().row_groups();
         let mut builder = Self {
-            name: name(file),
             block_column: block_column.to_owned(),
             columns: Arc::new(Schema::new(fields)),
             open,
-            left: groups.map(|(at, it)| (it.num_rows() as usize, blocks(at))).collect(),
-            page_starts: HashMap::default(),
-            directory: Vec::new(),
+            left: groups.iter().rev().map(|it| it.num_rows() as usize).collect(),
+            blocks: (0..groups.len()).map(|at| footer.group_bounds(at, block_column)).collect(),
             sections: Vec::new(),
         };
         builder.close_full_groups();
         builder
+    }
+
+    /// Those that it takes keys from, as they are to be scanned.
+    pub fn columns(&self) -> &Schema {
+        &self.columns
     }
 
     /// Reads its columns, and the pages of any large row group.
@@ -79,24 +94,21 @@ impl FilterBuilder {
         let SourceFile { key, bytes, etag, origin, .. } = &input.file;
         let footer = Footer::read(&input.store, key, *bytes, etag).await?;
         let footer = footer.project(key, origin.projection.as_deref())?;
-        let (mut builder, key) =
-            (Self::new(&input.file, &footer, block_column, reversed), key.clone());
-        for group in 0..footer.metadata().num_row_groups() {
-            builder.page_starts.insert(group, page_starts::find(&input, &footer, group).await?);
-        }
+        let (mut builder, file) = (Self::new(&footer, block_column, reversed), input.file.clone());
+        let page_starts = PageStarts::find(&input, &footer).await?;
         let mut scan = Scan::start(vec![input], ScanOptions::new(Arc::clone(&builder.columns)));
         while let Some(read) = scan.next().await? {
             builder.add(&read.batch);
         }
         builder
-            .finish()
-            .ok_or_else(|| Error::corrupt(&key, "it has fewer rows than its footer says"))
+            .finish(&file, page_starts)
+            .ok_or_else(|| Error::corrupt(&file.key, "it has fewer rows than its footer says"))
     }
 
     /// Takes every row of the file, in order. A column that `rows` lack, or have in another type, is left out.
     pub fn add(&mut self, rows: &RecordBatch) {
         let mut done = 0;
-        while let Some((wanted, _)) = self.left.last_mut().filter(|_| done < rows.num_rows()) {
+        while let Some(wanted) = self.left.last_mut().filter(|_| done < rows.num_rows()) {
             let part = rows.slice(done, (*wanted).min(rows.num_rows() - done));
             (*wanted, done) = (*wanted - part.num_rows(), done + part.num_rows());
             for (field, (kind, keys)) in self.columns.fields().iter().zip(&mut self.open) {
@@ -120,7 +132,7 @@ impl FilterBuilder {
     }
 
     fn close_full_groups(&mut self) {
-        while let Some((_, BlockRange { start, end })) = self.left.pop_if(|it| it.0 == 0) {
+        while self.left.pop_if(|rows| *rows == 0).is_some() {
             let mut section = Vec::new();
             for (kind, keys) in &mut self.open {
                 let Some(keys) = keys.replace(Keys::default()) else { continue };
@@ -129,24 +141,24 @@ impl FilterBuilder {
                 keys.sort_unstable();
                 section.extend([tag, keys.len() as u32].into_iter().chain(keys));
             }
-            for (leaf, words) in self.page_starts.remove(&self.directory.len()).unwrap_or_default()
-            {
-                section.extend(
-                    [PAGE_STARTS + leaf as u32, words.len() as u32].into_iter().chain(words),
-                );
-            }
-            section.push(seal(&section, self.name, self.directory.len()));
-            let [a, b, c, d] = [start >> 32, start, end >> 32, end].map(|it| it as u32);
-            self.directory.push([a, b, c, d, section.len() as u32]);
-            self.sections.extend(section);
+            self.sections.push(section);
         }
     }
 
-    /// None if it has missed rows.
-    pub fn finish(self) -> Option<Vec<u8>> {
-        let mut words = [&[self.directory.len() as u32], self.directory.as_flattened()].concat();
-        words.push(seal(&words, cut_by(self.name, &self.block_column), DIRECTORY));
-        words.extend(self.sections);
+    /// Seals it for the `file` as its import lists it. None if it has missed rows.
+    pub fn finish(self, file: &SourceFile, PageStarts(starts): PageStarts) -> Option<Vec<u8>> {
+        let (name, mut words, mut sections) = (name(file), vec![self.blocks.len() as u32], vec![]);
+        for (group, (mut section, starts)) in zip(self.sections, starts).enumerate() {
+            section.extend(starts);
+            section.push(seal(&section, name, group));
+            let BlockRange { start, end } = self.blocks[group].unwrap_or(file.blocks);
+            let [a, b, c, d] = [start >> 32, start, end >> 32, end].map(|it| it as u32);
+            let entry: Directory = [a, b, c, d, section.len() as u32];
+            words.extend(entry);
+            sections.extend(section);
+        }
+        words.push(seal(&words, cut_by(name, &self.block_column), DIRECTORY));
+        words.extend(sections);
         self.left.is_empty().then(|| to_bytes(&words))
     }
 }

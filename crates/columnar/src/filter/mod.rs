@@ -18,11 +18,12 @@ use std::sync::Arc;
 
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
+use rebundle_model::layout::Digest;
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::{BlockRange, TableId, layout};
 use xxhash_rust::xxh3::xxh3_128;
 
-pub use self::builder::FilterBuilder;
+pub use self::builder::{FilterBuilder, PageStarts};
 use self::keys::Kind;
 pub use self::keys::{OneOf, Part};
 use crate::read::page_starts;
@@ -78,6 +79,13 @@ impl FileFilter {
     /// Where it lies in the data bucket.
     pub fn key(table: TableId, file: &SourceFile) -> String {
         layout::filter(table, name(file))
+    }
+
+    /// Where it waits in that `folder` for the file's import. The checksums are of the bytes that it was made of, so
+    /// one of other bytes than the import records is never found.
+    pub fn staged_key(folder: &str, file: &SourceFile, block_column: &str) -> String {
+        let crcs = Vec::from_iter(file.footer_crc.iter().chain(&file.origin.chunk_crcs).copied());
+        format!("{folder}{}", Digest(cut_by(name(file), block_column) ^ xxh3_128(&to_bytes(&crcs))))
     }
 
     /// What it says of the file as this version of the `table` reads it.

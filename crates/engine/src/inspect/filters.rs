@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use itertools::Itertools;
+use object_store::path::Path;
+use object_store::{GetResult, ObjectStore, ObjectStoreExt};
 use rebundle_columnar::{Error, FileFilter, FilterBuilder, Input, little_endian_columns};
 use rebundle_model::inspection::WriteFilters;
-use rebundle_model::table::SourceFile;
+use rebundle_model::table::{SourceFile, TablePin};
+use rebundle_sources::steps::concurrently;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::task::Stores;
@@ -14,9 +17,42 @@ use crate::task::Stores;
 /// Each has a scan's memory, and runs go on beside them.
 const FILES_AT_ONCE: usize = 2;
 
-pub async fn write(
+pub async fn write(stores: &Stores, question: WriteFilters) -> anyhow::Result<Vec<String>> {
+    let WriteFilters { table, files, staged_in } = question;
+    match staged_in {
+        Some(folder) => move_staged(stores.data()?, table, files, &folder).await,
+        None => build(stores, table, files).await,
+    }
+}
+
+async fn move_staged(
+    store: Arc<dyn ObjectStore>,
+    table: TablePin,
+    files: Vec<SourceFile>,
+    folder: &str,
+) -> anyhow::Result<Vec<String>> {
+    let copy = |file: SourceFile| {
+        let from = Path::from(FileFilter::staged_key(folder, &file, &table.block_column));
+        let (store, to) = (store.clone(), Path::from(FileFilter::key(table.id, &file)));
+        async move {
+            // Whatever keeps it from being read, the file can still give another.
+            let Ok(filter) = store.get(&from).and_then(GetResult::bytes).await else {
+                return Ok(Err(file.key));
+            };
+            store.put(&to, filter.into()).await?;
+            Ok(Ok(from))
+        }
+    };
+    let (moved, lacking): (Vec<_>, _) =
+        concurrently(files, || (), copy).await?.into_iter().partition_result();
+    let _expire_instead = store.delete_stream(stream::iter(moved).map(Ok).boxed()).count().await;
+    Ok(lacking)
+}
+
+async fn build(
     stores: &Stores,
-    WriteFilters { table, files }: WriteFilters,
+    table: TablePin,
+    files: Vec<SourceFile>,
 ) -> anyhow::Result<Vec<String>> {
     let table = Arc::new(table);
     let begin = |file: SourceFile| {

@@ -42,6 +42,8 @@ pub struct ExamineFiles {
     pub options: DraftOptions,
     /// The columns that are declared to describe the extraction.
     pub stamps: BTreeSet<String>,
+    /// The folder of the data bucket in which to stage each file's filter.
+    pub filters: Option<String>,
 }
 
 impl Question for ExamineFiles {

@@ -1,9 +1,12 @@
 //! Imported files get filters in the background, which follow the import's versions.
 
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
-use rebundle_testkit::{Cluster, eventually};
+use rebundle_testkit::{Cluster, Signal, eventually};
 
-use crate::imports::write_query;
+use crate::imports::{upload_folder, write_query};
 
 /// A file of over 1 MiB for each bundle. One row in a hundred is of its contract.
 fn export(cluster: &Cluster, folder: &str, contracts: [char; 2]) {
@@ -113,4 +116,48 @@ fn a_run_skips_the_files_that_lack_its_contract_through_versions_and_restarts() 
     until_filtered(&cluster, 2.0);
     let (bundles, read) = find(&cluster, "three");
     assert!(bundles == [1] && read < file * 3 / 2, "{bundles:?} {read}");
+}
+
+/// Most of each file is a column that filters have. The first has a row group that is large enough for page starts.
+#[test]
+fn an_import_in_place_makes_the_same_filters_in_its_own_pass_as_a_later_one_does() {
+    let cluster = Cluster::start("--workers 1");
+    let mut size = 0;
+    for (start, rows) in [(0, 1200), (1000, 40), (2000, 40), (3000, 40)] {
+        let query = format!(
+            "select {start} + i / {rows} as block_number, sha256(i::text) as input \
+             from range({rows}000) r(i) order by i"
+        );
+        let name = format!("in/x__{start}_to_{}", start + 999);
+        write_query(&cluster, &name, &query);
+        size += std::fs::metadata(cluster.path(format!("{name}.parquet"))).unwrap().len();
+    }
+    upload_folder(&cluster, "in");
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let list = |prefix: &str| {
+        let keys = store.list(Some(&prefix.into())).map_ok(|it| it.location);
+        cluster.block_on(keys.try_collect::<Vec<_>>()).unwrap()
+    };
+    let until_written = || {
+        eventually("it has all its filters", || {
+            let sample = r#"rebundle_catalog_filtered_version{table="calls"}"#;
+            (cluster.metric(Role::Catalog, sample) > 0.0).then_some(()).ok_or("it has not")
+        });
+        Vec::from_iter(list("tables").into_iter().filter(|it| it.as_ref().contains("/filters/")))
+    };
+    let before = cluster.store_counter("sent_bytes");
+    cluster.ok("import calls s3://rebundle/in");
+    let keys = until_written();
+    let read = cluster.store_counter("sent_bytes") - before;
+    assert!(keys.len() == 4 && read < size * 3 / 2, "{read} of {size}, for {keys:?}");
+    assert_eq!(list("import-pages"), []);
+
+    let get = |key: &Path| cluster.block_on(async { store.get(key).await?.bytes().await }).unwrap();
+    let made_in_the_pass = Vec::from_iter(keys.iter().map(get));
+    keys.iter().for_each(|key| cluster.block_on(store.delete(key)).unwrap());
+    cluster.signal(cluster.active(Role::Catalog), Signal::KILL);
+    eventually("they are made again", || {
+        (list("tables").contains(&keys[3])).then_some(()).ok_or("")
+    });
+    assert!(until_written().iter().map(get).eq(made_in_the_pass));
 }

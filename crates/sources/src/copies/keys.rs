@@ -51,12 +51,17 @@ impl Kind {
 
 /// The columns that name a log or a transaction within its block, beginning with its index.
 pub(crate) fn key_of(columns: &[SourceColumn]) -> Vec<SourceColumn> {
-    let Some((index, kind)) = Kind::of(columns).filter(|it| it.1 != Kind::Blocks) else {
+    let Some((index, _)) = Kind::of(columns).filter(|it| it.1 != Kind::Blocks) else {
         return Vec::new();
     };
-    let trace = first_of(columns, &TRACE).filter(|_| kind == Kind::Transactions);
+    let trace = trace_of(columns);
     let all = [Some(index), first_of(columns, &TRANSACTION), first_of(columns, &CHAIN), trace];
     all.into_iter().flatten().dedup().collect()
+}
+
+/// The column that tells the calls of one transaction apart.
+pub(super) fn trace_of(columns: &[SourceColumn]) -> Option<SourceColumn> {
+    first_of(columns, &TRACE).filter(|_| matches!(Kind::of(columns), Some((_, Kind::Transactions))))
 }
 
 impl Comparison<'_> {

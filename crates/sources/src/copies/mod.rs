@@ -7,6 +7,7 @@ mod forks;
 mod keyless;
 mod keys;
 mod names;
+mod order;
 mod stamps;
 mod stretch;
 mod tallies;
@@ -23,6 +24,7 @@ use rebundle_model::{BlockRange, BlockSet, Problem};
 use self::keys::Kind;
 pub(crate) use self::keys::key_of;
 pub(crate) use self::names::refuse as refuse_by_name;
+pub(crate) use self::order::Order;
 pub(crate) use self::tallies::hashes;
 use self::tallies::{NO_KEY, Row, Rows};
 use crate::columns::{CHAIN, block_hash, chain_number, first_of, is_stamp};
@@ -77,7 +79,7 @@ pub(crate) async fn refuse(
 }
 
 /// The column that numbers rows in their block.
-pub(crate) fn index_of(columns: &[SourceColumn]) -> Option<SourceColumn> {
+fn index_of(columns: &[SourceColumn]) -> Option<SourceColumn> {
     Some(Kind::of(columns)?.0)
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, LargeStringArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, LargeStringArray, LargeStringBuilder, RecordBatch};
 use arrow::datatypes::{DataType, UInt64Type};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
@@ -115,13 +115,14 @@ fn in_one_spelling(name: &str, column: &ArrayRef) -> Result<ArrayRef, ArrowError
         && !column.data_type().is_binary()
         && let Ok(texts) = arrow::compute::cast(column, &DataType::Utf8)
     {
-        let steps = |text: Option<&str>| {
+        let (mut all, mut own) = (LargeStringBuilder::new(), String::new());
+        for text in texts.as_string::<i32>() {
             let steps = text.unwrap_or_default().split(|it: char| !it.is_alphanumeric());
-            Some(steps.filter(|step| !step.is_empty()).join(","))
-        };
-        return Ok(Arc::new(
-            texts.as_string::<i32>().iter().map(steps).collect::<LargeStringArray>(),
-        ));
+            own.clear();
+            own.extend(Itertools::intersperse(steps.filter(|step| !step.is_empty()), ","));
+            all.append_value(&own);
+        }
+        return Ok(Arc::new(all.finish()));
     }
     if !column.data_type().is_string() {
         return Ok(column.clone());
