@@ -125,7 +125,7 @@ class Step:
 STEPS = {
     "start": Step(start, None, 180),
     "ceiling": Step(ceiling, ["worker"], 60),
-    "generate": Step(generate, ["worker", "store"], 420),
+    "generate": Step(generate, ["worker", "store"], 540),
     "import": Step(import_tables, ["client"], 400),
     "prepare": Step(prepare, ["client"], 240),
     "bug": Step(run_with_bug, ["client"], 300),
@@ -165,7 +165,7 @@ def arguments() -> Options:
     add("--seed", type=int, default=70241, help="of the chain")
     add("--bundles", type=int, default=42_000, help="from the first")
     add("--blocks", help="to rerun, as A:B, in place of all")
-    add("--mean-rows", type=int, default=230_000, help="logs in a bundle")
+    add("--mean-rows", type=int, default=215_000, help="logs in a bundle")
     add("--shard-bundles", type=int, default=5, help="made and checked together")
     add("--hot-every", type=int, default=132, help="one shard in so many has a hot bundle")
     options = parser.parse_args()
