@@ -48,6 +48,8 @@ pub(crate) struct Working {
     /// Its run is not cut by blocks, but the positions of its results and leases are blocks.
     pub by_blocks: bool,
     pub failures: u32,
+    /// When the latest of them was counted. Not stored.
+    pub failed_at: Tick,
     pub last_failure: Option<Failure>,
     /// It may not share a task with other runs.
     pub alone: bool,

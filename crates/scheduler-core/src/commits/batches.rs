@@ -100,7 +100,7 @@ impl Scheduler {
             && self.knows_all_leases(run)
     }
 
-    fn backlog_limit(&self) -> u64 {
+    pub(crate) fn backlog_limit(&self) -> u64 {
         let (quota, now) = (&self.catalog.quota, self.now.tick);
         let allowance = if quota.is_limited(now) {
             LIMITED_BACKLOG_ALLOWANCE

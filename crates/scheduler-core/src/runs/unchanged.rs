@@ -124,7 +124,7 @@ impl Run {
     }
 
     /// A user's run computes all that it was asked to.
-    fn may_spare(&self, job: &JobId) -> bool {
+    pub fn may_spare(&self, job: &JobId) -> bool {
         self.function().and_then(|it| it.mandate.as_ref()?.remaking()).is_some()
             && self.recheck.is_none()
             && self.held_for(job).is_some()

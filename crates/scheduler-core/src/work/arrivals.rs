@@ -36,7 +36,7 @@ const RESTART_WITHIN_MS: f64 = 200.0;
 /// With less left, a cut would end it no sooner.
 const LEAST_CUT_MS: f64 = 300.0;
 /// What a byte is taken to cost before any was measured: 100 MB/s.
-const GUESSED_MS_PER_WEIGHT: f64 = 1e-5;
+pub(super) const GUESSED_MS_PER_WEIGHT: f64 = 1e-5;
 
 #[derive(Default)]
 pub(crate) struct Arrivals {

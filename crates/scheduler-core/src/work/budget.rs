@@ -1,8 +1,8 @@
 //! Budgets the cluster's transfers, so that a slow store is never given more to do.
 //!
 //! A lease needs room in two [`Window`]s: the store's, which users share as they do slots, and its
-//! scan's own, which closes if only the backend or prefix of that scan is slow. Small runs have a
-//! share besides. Without reports of a delay there is no limit, and nothing here is stored.
+//! scan's own, which closes if only the backend or prefix of that scan is slow. Small runs and
+//! [light bundles](super::light) have a share besides. Without reports of a delay there is no limit, and nothing here is stored.
 
 use std::collections::BTreeMap;
 use std::ops::Add;
@@ -11,6 +11,7 @@ use rebundle_model::worker_link::Transfers;
 use rebundle_model::{TaskId, Tick};
 
 use super::fleet::Task;
+use super::light::Mix;
 use super::round::Measure;
 use super::window::{Held, LEAST_BYTES, Window};
 use crate::Scheduler;
@@ -40,6 +41,7 @@ pub(super) struct Budget {
 struct Flow {
     window: Window,
     held: Held,
+    mix: Mix,
     backups: usize,
     /// How many there may be in a queue, beyond one. It grows while they win.
     more_backups: usize,
@@ -49,6 +51,7 @@ struct Flow {
 struct Load {
     scan: u64,
     is_small: bool,
+    is_light: bool,
     bytes: u64,
     /// Not while it computes, or its worker is silent.
     counts: bool,
@@ -94,15 +97,33 @@ impl Budget {
 
     pub fn remove(&mut self, id: TaskId, task: &Task, now: Tick) {
         self.count(id, false, now);
-        let scan = self.tasks.remove(&id).and_then(|load| self.scans.get_mut(&load.scan));
-        if let Some(Flow { backups, more_backups: more, .. }) = scan.filter(|_| task.backup) {
+        let Some(load) = self.tasks.remove(&id) else { return };
+        let Some(Flow { mix, backups, more_backups: more, .. }) = self.scans.get_mut(&load.scan)
+        else {
+            return;
+        };
+        mix.remove(load.is_light, load.bytes);
+        if task.backup {
             *backups = backups.saturating_sub(1);
             *more = if task.has_won { (*more + 1).min(MAX_BACKUPS) } else { *more / 2 };
         }
     }
 
+    pub fn mix_mut(&mut self, scan: u64) -> &mut Mix {
+        &mut self.scans.entry(scan).or_default().mix
+    }
+
+    fn has_room_for_light(&self, scan: u64, slots: u64) -> bool {
+        self.scans.get(&scan).is_some_and(|own| {
+            let windows = [own, &self.store].into_iter().filter_map(|it| it.window.bytes());
+            windows.reduce(f64::min).is_some_and(|window| own.mix.has_room_kept(window, slots))
+        })
+    }
+
     fn has_room(&self, scan: u64, is_small: bool) -> bool {
-        if is_small && (self.small_held as f64) < LEAST_SMALL_BYTES {
+        // So little is not the cause of a queue, whatever the window of its own scan has made of that.
+        let harmless = LEAST_SMALL_BYTES.max(self.store.held.bytes as f64 * SMALL_PART);
+        if is_small && (self.small_held as f64) < harmless {
             return true;
         }
         let own = self.scans.get(&scan);
@@ -121,7 +142,16 @@ impl Budget {
 
 impl Scheduler {
     pub(crate) fn store_has_room(&self, run: &Run) -> bool {
-        run.seat.is_none_or(|seat| self.fleet.budget.has_room(seat.group, run.is_small()))
+        let budget = &self.fleet.budget;
+        run.seat.is_none_or(|seat| {
+            budget.has_room(seat.group, run.is_small())
+                || budget.has_room_for_light(seat.group, self.fleet.slots)
+        })
+    }
+
+    pub(super) fn wants_light_bundle(&self, run: &Run) -> bool {
+        let own = run.seat.and_then(|seat| self.fleet.budget.scans.get(&seat.group));
+        own.is_some_and(|it| it.mix.wants_light(self.fleet.slots))
     }
 
     /// The input and output that may be under way, if the store is the limit.
@@ -131,7 +161,7 @@ impl Scheduler {
         store.window.bytes().or_else(of_scans)
     }
 
-    pub(super) fn charge(&mut self, id: TaskId) {
+    pub(super) fn charge(&mut self, id: TaskId, is_light: bool) {
         let task = &self.fleet.tasks[&id];
         let run = &self.runs[&task.jobs[0].run];
         let Some((seat, inputs)) = run.seat.zip(run.inputs.as_ref()) else { return };
@@ -144,7 +174,10 @@ impl Scheduler {
         let bytes = moved.into_iter().map(|it| (it as u64).min(MOST_TASK_BYTES)).sum();
         let is_small = task.jobs.iter().all(|job| self.runs[&job.run].is_small());
         let budget = &mut self.fleet.budget;
-        budget.tasks.insert(id, Load { scan: seat.group, is_small, bytes, counts: false });
+        budget
+            .tasks
+            .insert(id, Load { scan: seat.group, is_small, is_light, bytes, counts: false });
+        budget.mix_mut(seat.group).add(is_light, bytes);
         budget.count(id, true, self.now.tick);
     }
 
@@ -176,14 +209,16 @@ impl Scheduler {
         fleet
             .budget
             .scans
-            .retain(|id, flow| flow.held.bytes > 0 || seats().any(|it| it.group == *id));
+            .retain(|id, flow| !flow.mix.is_empty() || seats().any(|it| it.group == *id));
     }
 
     /// Otherwise a window that has just closed would wait for two tasks on every slot.
     pub(super) fn take_back_what_overloads(&mut self) {
         let budget = &self.fleet.budget;
         let overloads = |load: &Load| {
-            !load.is_small && budget.scans.get(&load.scan).is_some_and(Flow::is_far_over)
+            !load.is_small
+                && !load.is_light
+                && budget.scans.get(&load.scan).is_some_and(Flow::is_far_over)
         };
         if budget.scans.values().any(Flow::is_far_over) {
             let queued = self

@@ -9,6 +9,7 @@ use itertools::Itertools;
 use rebundle_model::plan::Splitting;
 use rebundle_model::{BundleId, JobId, Span, WorkerId};
 
+use super::pieces::first_piece;
 use super::sources::{Inputs, Part};
 use crate::Scheduler;
 use crate::job::Job;
@@ -18,6 +19,8 @@ use crate::run::Run;
 pub(super) struct Assignment {
     pub part: Part,
     pub jobs: Vec<JobId>,
+    /// It was taken from the light end of its scan's order.
+    pub is_light: bool,
 }
 
 impl Run {
@@ -31,6 +34,12 @@ impl Run {
             || self
                 .function()
                 .is_some_and(|it| it.is_transform() && it.splitting == Splitting::Never)
+    }
+
+    /// In a task of its own, or in one that `is_shared`.
+    pub(super) fn may_be_split(&self, is_shared: bool) -> bool {
+        self.inputs.as_ref().is_some_and(|inputs| inputs.splitting != Splitting::Never)
+            && !(is_shared && self.is_transform())
     }
 
     pub(super) fn needs_whole_bundles(&self) -> bool {
@@ -57,7 +66,8 @@ impl Scheduler {
         let bundle =
             worker.and_then(|it| self.bundle_at_home(lead, bundle, it, cheapest)).unwrap_or(bundle);
         let riders = readers.map(|id| &self.runs[id]).filter(|run| self.may_ride_along(run));
-        let riders = self.fit_transforms(lead, riders.collect(), bundle);
+        let mut riders = self.fit_transforms(lead, riders.collect(), bundle);
+        self.part_on_hot_bundle(lead, &mut riders, bundle);
         let (mut runs, by_blocks) = crew(lead, &riders, bundle);
         // Less urgent runs ride along only while they are too few to double the task's time.
         let is_urgent = |run: &&Run| run.header.priority >= lead.header.priority;
@@ -95,7 +105,9 @@ impl Scheduler {
         let edges = wants.iter().flat_map(|(_, span)| [span.start, span.end]);
         let end = edges.chain(lead.task_ends(bundle)).filter(|edge| *edge > start).min()?;
         let jobs = wanting(start).map(|(run, _)| run.job_id(bundle)).collect();
-        Some(Assignment { part: Part { bundle, span: Span { start, end }, by_blocks }, jobs })
+        let pieces = self.pieces_for(&wanting(start).map(|(run, _)| *run).collect_vec(), bundle);
+        let span = first_piece(Span { start, end }, extent, pieces);
+        Some(Assignment { part: Part { bundle, span, by_blocks }, jobs, is_light: cheapest })
     }
 }
 

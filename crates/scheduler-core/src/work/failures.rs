@@ -38,6 +38,7 @@ impl Scheduler {
         let Some(place) = task.jobs.iter().position(|other| other == job) else { return };
         task.jobs.remove(place);
         let (shared, sharers, was_last) = (task.shared, task.sharers, task.jobs.is_empty());
+        let started = task.started;
         match ending {
             Ending::Finished | Ending::Released | Ending::Unfit(_) | Ending::LostPartial(_) => {
                 task.has_survivor = true
@@ -72,7 +73,10 @@ impl Scheduler {
             Ending::Unfit(failure) => self.on_unfit(worker, job, failure),
             Ending::Failed(failure) if !shared => {
                 self.avoid(worker, job);
-                self.on_failed(job, failure);
+                // Pieces that were under way together have had one try, however many of them fail.
+                if self.runs[&job.run].working(job).is_some_and(|it| it.failed_at <= started) {
+                    self.on_failed(job, failure);
+                }
             }
             // Alone, they would read the bundle once each.
             Ending::Unshared if sharers > CROWD => {
@@ -137,7 +141,7 @@ impl Scheduler {
                 .drain(..detail.ceil_char_boundary(detail.len().saturating_sub(MAX_DETAIL_BYTES)));
         }
         let job = run.needs(id).expect("it held a lease");
-        job.failures += 1;
+        (job.failures, job.failed_at) = (job.failures + 1, self.now.tick);
         job.alone = true;
         let is_first = job.failures == 1;
         if job.failures < self.config.max_failures {

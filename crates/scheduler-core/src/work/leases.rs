@@ -17,7 +17,7 @@ use crate::{Action, Rare, Scheduler};
 
 impl Scheduler {
     pub(super) fn lease(&mut self, worker: WorkerId, piece: Assignment) -> TaskId {
-        let Assignment { part: part @ Part { bundle, span, by_blocks }, jobs } = piece;
+        let Assignment { part: part @ Part { bundle, span, by_blocks }, jobs, is_light } = piece;
         let (id, now) = (TaskId { epoch: self.epoch, serial: self.next_serial() }, self.now.tick);
         let mut task = Task::new(worker, part, jobs.clone(), now);
         task.first =
@@ -26,7 +26,7 @@ impl Scheduler {
             self.out.count(Rare::SharedTask);
         }
         self.fleet.add_task(id, task, self.awake);
-        self.charge(id);
+        self.charge(id, is_light);
         for job in &jobs {
             self.add_lease(id, job, span);
             self.poison(&job.run);

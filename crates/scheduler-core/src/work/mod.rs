@@ -17,6 +17,7 @@ mod leases;
 mod light;
 mod missing;
 mod outlook;
+mod pieces;
 mod preempt;
 mod readers;
 mod rebalance;

@@ -21,7 +21,7 @@ const SOON_MS: f64 = 400.0;
 const SOON_ON_A_SLOW_STORE_MS: f64 = 10_000.0;
 const TAKE_BACK_AFTER: Duration = Duration::from_millis(700);
 /// Until the next round at least, which would only take it back again.
-const NO_PREFETCH_FOR: Duration = Duration::from_millis(250);
+pub(super) const NO_PREFETCH_FOR: Duration = Duration::from_millis(250);
 /// Work that cannot be split is thrown away only for a run that has been short of slots this long.
 const REVOKE_AFTER: Duration = Duration::from_secs(1);
 /// An attempt at a job that has had more is left alone, so that the job is sure to finish. Of those that are

@@ -50,9 +50,11 @@ impl Scheduler {
         if self.now.tick >= self.next_round() {
             self.fleet.last_round = (self.now.tick, self.fleet.idle_slots);
             self.recount_transfers();
+            self.review_mixes();
             self.take_back_what_overloads();
             self.fleet.kept_idle = self.slots_to_keep_idle();
             self.dispatch();
+            self.back_up_small_runs();
             if self.fleet.idle_slots == 0 {
                 self.preempt();
                 self.split_ahead();
@@ -157,10 +159,8 @@ impl Scheduler {
         long.into_iter().for_each(|id| self.halve(id, 1));
         let mut backups = 0;
         for id in stalled {
-            let task = &self.fleet.tasks[&id];
-            let may_help = self.fleet.workers[&task.worker].silent
-                || !self.fleet.readers.all_wait(task) && self.store_bears_a_backup(id);
-            backups += usize::from(backups < spare && may_help && self.back_up(id));
+            let may_help = backups < spare && self.may_gain_by_backup(id);
+            backups += usize::from(may_help && self.back_up(id, false));
         }
     }
 
@@ -184,12 +184,10 @@ impl Scheduler {
     }
 
     pub(super) fn is_splittable(&self, id: TaskId, task: &Task) -> bool {
-        let may_split = |run: &Run| {
-            run.inputs.as_ref().is_some_and(|inputs| inputs.splitting != Splitting::Never)
-                && !(task.shared && run.is_transform())
-        };
         let mut runs = self.leased_runs(id, task).peekable();
-        task.span.len() > 1 && runs.peek().is_some() && runs.all(may_split)
+        task.span.len() > 1
+            && runs.peek().is_some()
+            && runs.all(|run| run.may_be_split(task.shared))
     }
 
     pub(super) fn can_split(&self, id: TaskId, task: &Task) -> bool {

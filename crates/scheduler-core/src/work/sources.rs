@@ -140,6 +140,17 @@ fn width(file: &SourceFile) -> u64 {
     file.blocks.end.saturating_sub(file.blocks.start)
 }
 
+/// The cost in bytes of a bundle that has these files. A file's bytes are spread evenly over its blocks.
+pub(super) fn weight_in<'a>(bundle: BundleId, files: impl Iterator<Item = &'a SourceFile>) -> u64 {
+    let blocks = bundle.blocks();
+    let part = |file: &SourceFile| {
+        let inside = file.blocks.end.min(blocks.end) - file.blocks.start.max(blocks.start);
+        let all = (file.blocks.end - file.blocks.start).max(1);
+        (file.bytes as f64 * inside as f64 / all as f64) as u64
+    };
+    files.map(part).fold(TASK_BYTES, u64::saturating_add)
+}
+
 impl Source {
     fn new(listing: Arc<Listing>) -> Arc<Self> {
         let mut wide = BTreeMap::<_, Vec<_>>::new();
@@ -269,15 +280,8 @@ impl Inputs {
         self.all_files(bundle).any(|file| file.rows > 0)
     }
 
-    /// The bundle's cost in bytes. A file's bytes are spread evenly over its blocks.
     pub fn weight(&self, bundle: BundleId) -> u64 {
-        let blocks = bundle.blocks();
-        let part = |file: &SourceFile| {
-            let inside = file.blocks.end.min(blocks.end) - file.blocks.start.max(blocks.start);
-            let all = (file.blocks.end - file.blocks.start).max(1);
-            (file.bytes as f64 * inside as f64 / all as f64) as u64
-        };
-        self.all_files(bundle).map(part).fold(TASK_BYTES, u64::saturating_add)
+        weight_in(bundle, self.all_files(bundle))
     }
 
     pub fn weight_of(&self, Part { bundle, span, by_blocks }: Part) -> f64 {

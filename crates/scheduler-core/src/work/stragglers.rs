@@ -9,7 +9,9 @@ use rebundle_model::{Span, TaskId, WorkerId};
 use super::crews::Assignment;
 use super::fleet::Task;
 use super::outlook::Outlook;
+use super::preempt::NO_PREFETCH_FOR;
 use super::sources::Part;
+use crate::run::Run;
 use crate::{Rare, Scheduler};
 
 const LEAST_STALL_MS: f64 = 3000.0;
@@ -62,14 +64,40 @@ impl Scheduler {
         worker.silent || patience.is_some_and(|patience| still >= patience)
     }
 
+    /// Beside long runs no slot is ever idle, and somebody is waiting for a small one. So its second
+    /// attempts go before their work, though they may have to wait for a slot.
+    pub(super) fn back_up_small_runs(&mut self) {
+        let has_small = self.active.iter().any(|id| self.runs[id].is_small());
+        if !has_small || self.fleet.workers.len() < 2 || self.wanting_runs().all(Run::is_small) {
+            return;
+        }
+        let is_small = |id, task| self.leased_runs(id, task).all(Run::is_small);
+        let small = self.live_tasks().filter(|(id, task)| !task.waiting && is_small(*id, task));
+        let stalled = small.filter(|(id, task)| self.has_stalled(task, &self.outlook(*id, task)));
+        for id in stalled.map(|(id, _)| id).collect_vec() {
+            let is_due = self.may_gain_by_backup(id) && self.backup_piece(id).is_some();
+            if is_due && !self.back_up(id, true) {
+                // Every worker's queue is full, and would be filled again before the next round.
+                self.fleet.no_prefetch_until = self.now.tick + NO_PREFETCH_FOR;
+            }
+        }
+    }
+
+    pub(super) fn may_gain_by_backup(&self, id: TaskId) -> bool {
+        let task = &self.fleet.tasks[&id];
+        self.fleet.workers[&task.worker].silent
+            || !self.fleet.readers.all_wait(task) && self.store_bears_a_backup(id)
+    }
+
     /// Starts a second attempt on another worker. Whichever reports first has the other revoked.
-    pub(super) fn back_up(&mut self, id: TaskId) -> bool {
+    pub(super) fn back_up(&mut self, id: TaskId, may_wait: bool) -> bool {
         let task = &self.fleet.tasks[&id];
         let rests = |worker| {
             self.leased_runs(id, task)
                 .any(|run| run.record.fitness.is_resting(worker, self.now.tick))
         };
-        let worker = self.fleet.idle_workers().find(|it| *it != task.worker && !rests(*it));
+        let open = self.fleet.by_load().take_while(|(_, would_wait)| may_wait || !would_wait);
+        let worker = open.map(|(it, _)| it).find(|it| *it != task.worker && !rests(*it));
         let Some((worker, piece)) = worker.zip(self.backup_piece(id)) else { return false };
         self.out.count(Rare::Backup);
         let backup = self.lease(worker, piece);
@@ -95,6 +123,6 @@ impl Scheduler {
             *job == first || (*other == span && !alone && !other_alone)
         };
         let jobs = unrivalled.into_iter().filter(joins).map(|(job, ..)| job.clone()).collect();
-        Some(Assignment { part: Part { span, ..task.part() }, jobs })
+        Some(Assignment { part: Part { span, ..task.part() }, jobs, is_light: false })
     }
 }

@@ -9,6 +9,7 @@ mod failures;
 mod fairness;
 mod harness;
 mod homes;
+mod hot_bundles;
 mod inspections;
 mod large_tables;
 mod leases;

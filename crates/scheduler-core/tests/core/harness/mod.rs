@@ -4,6 +4,7 @@
 //! files hold each row of the bundle exactly once.
 
 mod client;
+pub mod main_job;
 pub mod scenes;
 mod worker;
 
@@ -15,7 +16,7 @@ use rebundle_model::api::nodes::Faults;
 use rebundle_model::catalog_link::{Commit, Request, RequestBody};
 use rebundle_model::digest::DigestKey;
 use rebundle_model::inspection_link::{InspectReply, InspectRequest};
-use rebundle_model::job::Manifest;
+use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::layout::Digest;
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::time::Now;
@@ -445,20 +446,19 @@ impl World {
                     self.after(self.catalog_write_ms, Due::CatalogWrite(ticket, changes));
                 }
                 catalog::Action::CheckFiles(check, lookups) => {
-                    let keys: Vec<_> = lookups.into_iter().map(|it| it.file.key).collect();
-                    let found = Sighting::Found { bytes: 1, etag: "etag".into() };
-                    let sight = |key: &String| {
+                    let files: Vec<_> = lookups.into_iter().map(|it| it.file).collect();
+                    let sight = |DataFile { key, bytes, .. }: &DataFile| {
                         if self.lookups_fail {
                             Sighting::StoreError
                         } else if (self.is_missing)(key) {
                             Sighting::NotFound
                         } else {
-                            found.clone()
+                            Sighting::Found { bytes: *bytes, etag: "etag".into() }
                         }
                     };
                     let checked =
-                        catalog::Event::FilesChecked(check, keys.iter().map(sight).collect());
-                    let ms = (self.lookup_ms)(self.now, keys.len() as u64);
+                        catalog::Event::FilesChecked(check, files.iter().map(sight).collect());
+                    let ms = (self.lookup_ms)(self.now, files.len() as u64);
                     self.after(ms, Due::Catalog(checked));
                 }
                 catalog::Action::LongRead(read) => {

@@ -38,6 +38,8 @@ pub struct Functions {
     pub store_delay_ms: Box<dyn Fn(u64) -> Option<u64>>,
     /// The size of every other of those, which takes a second more for each megabyte.
     pub transfer_bytes: Box<dyn Fn(u64) -> u64>,
+    /// Whether tasks fetch all along, at the pace that they go, and mostly wait for that.
+    pub streams: bool,
     /// How an attempt ends in place of reporting, given whether its task is shared.
     pub fate: Box<Fate>,
     /// Whether a job copies its rows, or gives none.
@@ -59,6 +61,7 @@ impl Default for Functions {
             first_step: None,
             store_delay_ms: Box::new(|_| None),
             transfer_bytes: Box::new(|_| 0),
+            streams: false,
             fate: Box::new(|_, _| None),
             gives_rows: Box::new(|_| true),
             written_per_row: 0,
@@ -139,6 +142,11 @@ impl Worker {
     /// Of each task that it holds.
     pub fn bundles(&self) -> impl Iterator<Item = u64> {
         self.held.iter().map(|held| held.task.bundle.0)
+    }
+
+    /// How many of its tasks have a slot.
+    pub fn running(&self) -> usize {
+        self.held.len().min(self.slots)
     }
 
     pub fn hello(&self) -> ToScheduler {
@@ -249,6 +257,9 @@ impl Worker {
                 } else {
                     held.store_wait += functions.first_step.map_or(0.0, |_| waited);
                     held.position += (elapsed - waited) / self.ms_per_position(&held, functions);
+                    if functions.streams {
+                        held.store_wait += 0.8 * (elapsed - waited);
+                    }
                 }
                 let reached = (held.position as u64).min(held.task.span.end);
                 let is_due =
@@ -281,7 +292,7 @@ impl Worker {
             };
             let started = self.held.iter().filter(|held| held.started.is_some());
             self.outbox.push(ToScheduler::Heartbeat(started.map(progress).collect()));
-            self.outbox.extend(self.held.iter().filter_map(|held| {
+            let reports = Vec::from_iter(self.held.iter().filter_map(|held| {
                 let ms = (functions.store_delay_ms)(held.task.bundle.0)?;
                 let bytes = (functions.transfer_bytes)(held.task.bundle.0);
                 let sample = [bytes, 0].map(|bytes| Transfer {
@@ -292,10 +303,17 @@ impl Worker {
                 // Its input comes evenly, in the time that a task takes now.
                 let rows = held.task.inputs[0].iter().map(|file| file.rows).sum::<u64>();
                 let task_ms = (functions.lead_in_ms)(held.task.bundle.0).max(1);
-                let moved_bytes = rows * ROW_BYTES * HEARTBEAT_MS / task_ms;
+                let moved_bytes = if functions.streams {
+                    held.started?;
+                    let positions = HEARTBEAT_MS as f64 / self.ms_per_position(held, functions);
+                    (positions * held.rows_per_position) as u64 * ROW_BYTES
+                } else {
+                    rows * ROW_BYTES * HEARTBEAT_MS / task_ms
+                };
                 let transfers = Transfers { sample: sample.repeat(2), moved_bytes };
                 Some(ToScheduler::Report(Report::Transferred { task: held.task.id, transfers }))
             }));
+            self.outbox.extend(reports);
         }
         let finishes = self.held.iter().take(self.slots).map(|held| {
             let left =

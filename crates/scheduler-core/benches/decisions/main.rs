@@ -1,10 +1,11 @@
 //! Prints how good the scheduler's decisions are in virtual time, and what they cost in real time.
 //!
-//! `cargo bench -p rebundle-scheduler-core [-- hot|straggler|tail|sharing|small|pacing|lookups|scale]`
+//! `cargo bench -p rebundle-scheduler-core [-- hot|main|straggler|tail|sharing|small|pacing|lookups|scale]`
 
 #[allow(dead_code, unused_imports, reason = "the tests use the rest")]
-#[path = "../tests/core/harness/mod.rs"]
+#[path = "../../tests/core/harness/mod.rs"]
 mod harness;
+mod main_job;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -17,8 +18,9 @@ use rebundle_model::plan::Splitting;
 use rebundle_scheduler_core::{Config, Rare};
 
 fn main() {
-    let parts: [(&str, fn()); 8] = [
+    let parts: [(&str, fn()); 9] = [
         ("hot", hot_bundles),
+        ("main", main_job::print),
         ("straggler", stragglers),
         ("tail", tails),
         ("sharing", sharing),
