@@ -152,6 +152,7 @@ class Deployment(contextlib.ExitStack):
     """A store, two catalogs, two schedulers, and workers that each have a slot for each core."""
 
     init_flags: Sequence[str] = ()
+    state_ms: int | None = None  # If set, the state has a store of its own, this far away.
 
     def __init__(self, options: Options, proxied: Sequence[str] = (), **emulation: int) -> None:
         super().__init__()
@@ -191,17 +192,36 @@ class Deployment(contextlib.ExitStack):
         )
         (self.dir / "store.toml").write_text(f"{settings}[emulation]\n{toml(**self.emulation)}")
         place = {"endpoint": self.store, "region": "us-east-1"}
+        state_place = place | {"endpoint": self.start_state_store(settings)}
         (self.dir / "stores.toml").write_text(
             f"[store]\n{toml(bucket='data', **place, **data)}"
-            f"[state_store]\n{toml(bucket='state', **place, **state)}"
+            f"[state_store]\n{toml(bucket='state', **state_place, **state)}"
             f"[read_only_store]\n{toml(**reader)}"
         )
         self.start("store")
         until(lambda: HTTP.open(f"{self.store}/_/metrics"))
 
-    def move_store_away(self) -> None:
+    def start_state_store(self, settings: str) -> str:
+        """Returns where the state is."""
+        if self.state_ms is None:
+            return self.store
+        url = free_url()
+        own = toml(
+            dir=str(self.dir / "state-store"),
+            listen=url.removeprefix("http://"),
+            delay=f"{self.state_ms}ms",
+        )
+        config = self.dir / "store-state.toml"
+        config.write_text(own + re.sub("(?m)^(dir|listen|delay) = .*\n", "", settings))
+        self.start("store-state", config)
+        until(lambda: HTTP.open(f"{url}/_/metrics"))
+        return url
+
+    def move_store_away(self, delay_ms: int = DISTANT_MS, **emulation: float) -> None:
         settings = self.dir / "store.toml"
-        settings.write_text(re.sub("delay = .*", f'delay = "{DISTANT_MS}ms"', settings.read_text()))
+        head = settings.read_text().partition("[emulation]")[0]
+        head = re.sub("delay = .*", f'delay = "{delay_ms}ms"', head)
+        settings.write_text(f"{head}[emulation]\n{toml(**self.emulation, **emulation)}")
         self.kill("store")
         self.start("store")
         until(self.small_run)
@@ -222,9 +242,9 @@ class Deployment(contextlib.ExitStack):
             self.start(name)
         until(lambda: sum(it["role"] == "worker" for it in self.call("nodes")) == len(self.workers))
 
-    def start(self, name: str) -> None:
+    def start(self, name: str, config: Path | None = None) -> None:
         role = name.split("-")[0]
-        command = [self.options.binary, role, "--config", self.dir / f"{role}.toml"]
+        command = [self.options.binary, role, "--config", config or self.dir / f"{role}.toml"]
         if role in ROLES:
             command += ["--listen", self.urls[name].removeprefix("http://")]
         environment = os.environ | {"TMPDIR": str(self.dir), "REBUNDLE_CATALOG__TESTING": "true"}
@@ -290,7 +310,9 @@ class Deployment(contextlib.ExitStack):
         return float(max(psutil.Process(pid).memory_info().rss for pid in pids)) / MB
 
     def state_mb(self) -> float:
-        return until(lambda: sum(it.stat().st_size for it in self.dir.glob("store/state/*/*")) / MB)
+        return until(
+            lambda: sum(it.stat().st_size for it in self.dir.glob("*store/state/*/*")) / MB
+        )
 
     def generate(self, name: str, bundles: int, first: int = 0, rows: int = TINY_ROWS) -> Path:
         shape = [f"--bundles={bundles}", f"--first-block={first * 1000}", f"--mean-rows={rows}"]

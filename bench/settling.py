@@ -8,9 +8,11 @@ Each step starts its own cluster, and prints one line for each figure. $TMPDIR s
 
 import argparse
 import contextlib
+import itertools
 import json
 import multiprocessing
 import os
+import re
 import shutil
 import signal
 import statistics
@@ -193,6 +195,57 @@ def reruns(options: Options) -> None:
         cluster.check("reruns", "erc20_ledger WHERE v = 2", expected)
 
 
+class StateApart(Deployment):
+    state_ms = 3
+
+
+def sample(cluster: Deployment, urls: list[str], began: float) -> dict[str, float]:
+    """The leaders' metrics, each under its role and its name."""
+    found = {"time": time.monotonic() - began}
+    for role, url in zip(ROLES, urls, strict=True):
+        lines = re.findall(r"(?m)^rebundle_(\S+) (\S+)$", cluster.get(f"{url}/metrics").decode())
+        found |= {f"{role}.{name}": float(value) for name, value in lines}
+    return found
+
+
+def report_allowance(name: str, samples: list[dict[str, float]], per_minute: int) -> None:
+    """Prints each second, and reports when the catalog had turns to spare."""
+    stages = ("recording", "looking", "waiting", "sent")
+    print(f"second requests {' '.join(stages)} unresolved window slots catalog_writes")
+    unused = []
+    for before, now in itertools.pairwise(samples):
+        took = {key: value - before.get(key, 0) for key, value in now.items()}
+        requests = took["catalog.catalog_requests_total"]
+        unused.append(took["time"] * per_minute / 60 - requests)
+        levels = [f'commits_under_way{{stage="{it}"}}' for it in stages]
+        levels += ["unresolved_bundles", "catalog_window", "busy_slots"]
+        row = [now["time"], requests, *(now.get(f"scheduler.{it}", 0) for it in levels)]
+        print(*(f"{it:7.0f}" for it in [*row, took["catalog.state_write_seconds_count"]]))
+    edge = min(10, len(unused) // 3)
+    parts = {"first": unused[:edge], "middle": unused[edge:-edge], "last": unused[-edge:]}
+    for part, turns in parts.items():
+        report(f"{name}.unused_turns.{part}", sum(turns), f"in {len(turns)} s")
+    for key, value in samples[-1].items():
+        if re.search("rare_paths|refused", key) and (count := value - samples[0].get(key, 0)):
+            report(f"{name}.{re.sub(r'[.].*=|[^a-zA-Z_.]', '.', key).strip('.')}", int(count))
+
+
+def tail(options: Options) -> None:
+    """Choked reruns of the dozen, second by second, while the data store has a long tail."""
+    with StateApart(options) as cluster:
+        expected, fixed = tiny_source(cluster), decoders()
+        run_together(cluster, "tail.first", versioned(fixed, 0))
+        cluster.move_store_away(options.typical_ms, late_share=options.late_share)
+        limit = options.requests_per_minute
+        cluster.call("faults", *LOST_REPLIES.split(), f"--requests-per-minute={limit}")
+        urls, began = [cluster.urls[cluster.active(role)] for role in ROLES], time.monotonic()
+        with repeating(lambda: sample(cluster, urls, began), 1) as samples:
+            run_and_count(cluster, "tail.choked", versioned(fixed, 1))
+        report_allowance("tail.choked", samples, limit)
+        cluster.move_store_away(0)
+        cluster.check("tail.choked", "erc20_transfers WHERE v = 1", expected)
+
+
 class Contracts:
     """Tables that each decode one token's transfers, so that most of their bundles are empty."""
 
@@ -331,7 +384,7 @@ def idle(options: Options) -> None:
 
 
 def main() -> None:
-    steps = {it.__name__: it for it in (busy, reruns, gray, idle)}
+    steps = {it.__name__: it for it in (busy, reruns, tail, gray, idle)}
     parser = argparse.ArgumentParser(
         description=__doc__,
         epilog="\n".join(f"{name:<10}{step.__doc__}" for name, step in steps.items()),
@@ -351,6 +404,11 @@ def main() -> None:
     add("--store-delay-ms", type=int, default=0, help="added to every request to the store")
     add("--slow-seconds", type=float, default=10, help="gray: one prefix's delay")
     add("--lookup-seconds", type=float, default=0.7, help="gray: the delay of every lookup")
+    add("--typical-ms", type=int, default=90, help="tail: what a request to the store takes")
+    add(
+        "--late-share", type=float, default=0.01, help="tail: of those, the part that takes seconds"
+    )
+    add("--requests-per-minute", type=int, default=350, help="tail: the catalog's limit")
     add("--limit", type=int, default=900, help="seconds after which a command is given up")
     options = parser.parse_args()
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"

@@ -34,6 +34,9 @@ const ROUND: Duration = Duration::from_secs(5);
 /// Once some job's looks have all ended, a request waits only this long for each further look. So a
 /// slow prefix or file holds up no other job, while a queue of lookups is waited for.
 const LULL: Duration = Duration::from_millis(500);
+/// And only this long for the last tenth of many jobs. Some of so many are nearly always slow.
+const SHORT_LULL: Duration = Duration::from_millis(150);
+const MANY_JOBS: usize = 32;
 /// A result that nobody has asked for in this long is dropped.
 const KEPT_FOR: Duration = Duration::from_hours(1);
 /// How long a job's looks count, from the end of the last.
@@ -308,14 +311,16 @@ async fn until_lull(
     let mut looks = FuturesUnordered::from_iter(
         looks.into_iter().enumerate().map(|(at, look)| look.map(move |it| (at, it))),
     );
-    let (mut until, mut has_a_job_ended) = (deadline, false);
+    let (mut until, mut has_a_job_ended, mut jobs_left) = (deadline, false, open.len());
     while let Ok(Some((at, sighting))) = timeout_at(until, looks.next()).await {
         let left = open.get_mut(&lookups[at].job).expect("all were counted");
         *left -= 1;
+        jobs_left -= usize::from(*left == 0);
         has_a_job_ended |= *left == 0 && sighting != Sighting::StoreError;
         found[at] = Some(sighting);
         if has_a_job_ended {
-            until = deadline.min(Instant::now() + LULL);
+            let are_stragglers = open.len() >= MANY_JOBS && jobs_left * 10 <= open.len();
+            until = deadline.min(Instant::now() + if are_stragglers { SHORT_LULL } else { LULL });
         }
     }
     found

@@ -47,6 +47,19 @@ async fn a_slow_file_holds_up_only_its_own_job() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_last_of_many_jobs_is_hardly_waited_for() {
+    let (checks, mut lookups) = staged(MANY_JOBS, 0).await;
+    for (run, lookup) in lookups.iter_mut().enumerate() {
+        lookup.job = format!("r{run}.0.0").parse().unwrap();
+    }
+    drop(checks.begin(&lookups[0], std::future::pending(), FRESH_FOR, None).await);
+    let began = Instant::now();
+    let found = checks.for_commits(lookups).await;
+    assert_eq!(found.iter().positions(|it| *it == Sighting::Pending).collect_vec(), [0]);
+    assert_eq!(began.elapsed(), SHORT_LULL);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_commit_does_not_wait_for_what_was_found_ahead_but_looks_again_for_what_was_not() {
     let (checks, mut lookups) = staged(2, 1).await;
     (lookups[1].job, lookups[1].file.key) = ("r.1000.0".parse().unwrap(), "late".into());

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use rebundle_model::catalog_link::{
     Commit, FILES_PER_REQUEST, MAX_CALLS_PER_REQUEST, RequestBody, RequestId,
 };
-use rebundle_model::{JobId, RunId, Tick};
+use rebundle_model::{JobId, Tick};
 
 use super::queue::Batch;
 use crate::Scheduler;
@@ -16,12 +16,17 @@ use crate::run::Run;
 
 /// The commits in a request, until the catalog has shown that it takes more.
 const FIRST_QUOTA: usize = 64;
+/// Files that the store fails to show are their own trouble, up to one in this many of a request's.
+const STRAY_FAILURES: usize = 16;
 /// The next may have this many times what one was granted. A limit on swaps grants two seconds' worth at once.
 const QUOTA_GROWTH: usize = 6;
 const SUBMITS_LULL: Duration = Duration::from_millis(400);
 const LONGEST_WAIT_FOR_SUBMITS: Duration = Duration::from_secs(1);
 const LIMIT_REMEMBERED: Duration = Duration::from_secs(8);
-/// The backlog may be this much more than the catalog settled in the last ten seconds.
+/// The backlog may be this many times what the catalog settled in the last ten seconds. Slots then end
+/// so long before it that their stragglers cost nothing. Under a limit on swaps it is only once that.
+const BACKLOG_FACTOR: f64 = 3.0;
+/// And this much more.
 const BACKLOG_ALLOWANCE: f64 = 512.0;
 const LIMITED_BACKLOG_ALLOWANCE: f64 = 32.0;
 /// What a run may always have sealed, so that the others' backlog cannot stop it.
@@ -70,8 +75,7 @@ impl Quota {
     /// Keeps each request a little larger than the catalog takes: it is never idle, and few jobs
     /// are left unresolved.
     pub(super) fn adjust(&mut self, now: Tick, sent: usize, deferred: usize, unchecked: usize) {
-        // One unchecked job is more likely its own files' trouble than the store's.
-        if deferred > 0 || unchecked > 1 {
+        if deferred > 0 || unchecked > (sent / STRAY_FAILURES).max(1) {
             if !self.is_limited(now) {
                 self.settling = Meter::new(now);
             }
@@ -102,13 +106,15 @@ impl Scheduler {
 
     pub(crate) fn backlog_limit(&self) -> u64 {
         let (quota, now) = (&self.catalog.quota, self.now.tick);
-        let allowance = if quota.is_limited(now) {
-            LIMITED_BACKLOG_ALLOWANCE
+        let settled = quota.settling.recent(now);
+        let limit = if quota.is_limited(now) {
+            LIMITED_BACKLOG_ALLOWANCE + settled
         } else {
             // Tasks of like size that began together end together, which is no sign of trouble.
-            BACKLOG_ALLOWANCE + (self.fleet.slots * self.active.len() as u64) as f64
+            let together = self.fleet.slots * self.active.len() as u64;
+            BACKLOG_ALLOWANCE + together as f64 + settled * BACKLOG_FACTOR
         };
-        ((allowance + quota.settling.recent(now)) as u64).min(self.config.max_backlog)
+        (limit as u64).min(self.config.max_backlog)
     }
 
     /// When the next batch should go, unless that waits for a reply. A part-filled one waits for
@@ -125,7 +131,7 @@ impl Scheduler {
                 window if asks > 0 || self.has_long_stretches() => window,
                 _ => 1,
             };
-            (queue.awaited().len() < window).then_some(now)
+            self.catalog.pace.full_batch_due(now, queue.awaited().len(), window)
         } else if !queue.awaited().is_empty() {
             let has_lane = !is_limited
                 && queue.has_small_run()
@@ -149,7 +155,7 @@ impl Scheduler {
                 .get(*id)
                 .is_some_and(|it| it.is_working() && it.function().is_some() && it.unsealed() > 0)
         });
-        queue.waiting_commits() >= STRETCH * growing.count()
+        queue.waiting_commits() + queue.awaiting_looks() >= STRETCH * growing.count()
     }
 
     /// Whether what waits is all that the active runs have left, behind one request to a catalog
@@ -183,12 +189,15 @@ impl Scheduler {
             && queue.commits().all(|id| sends(id).is_some_and(|sends| sends > 1))
     }
 
-    /// At most `room` jobs. None if everything that waited has been settled meanwhile.
+    /// At most `room` jobs. None if the line has changed, or all in it has been settled meanwhile.
     pub(super) fn next_batch(&mut self, id: RequestId, room: usize) -> Option<RequestBody> {
-        let (mut commits, mut asks, mut files) = (Vec::new(), Vec::new(), 0);
-        if !self.asks_can_wait() {
-            self.add_asks(&mut asks, room / 2);
+        if self.repeat_old_lookups() {
+            return None;
         }
+        let (mut commits, mut asks, mut files) = (Vec::new(), Vec::new(), 0);
+        let patience =
+            if self.is_catalog_saturated() { ASKS_WAIT_WHEN_SATURATED } else { Duration::ZERO };
+        self.add_asks(&mut asks, room / 2, patience);
         let for_commits = self.catalog.quota.commits.min(room - asks.len());
         // Under a limit on swaps, runs share it evenly.
         let takes_turns = self.catalog.quota.is_limited(self.now.tick);
@@ -212,7 +221,7 @@ impl Scheduler {
                 }
             });
         }
-        self.add_asks(&mut asks, room - commits.len());
+        self.add_asks(&mut asks, room - commits.len(), Duration::ZERO);
         if commits.is_empty() && asks.is_empty() {
             return None;
         }
@@ -223,9 +232,10 @@ impl Scheduler {
         Some(RequestBody::Jobs { commits, asks, seen, rider: None })
     }
 
-    fn add_asks(&mut self, asks: &mut Vec<JobId>, most: usize) {
+    /// Those that have had this much `patience`, and the urgent ones.
+    fn add_asks(&mut self, asks: &mut Vec<JobId>, most: usize, patience: Duration) {
         while asks.len() < most
-            && let Some(job) = self.catalog.queue.pop_ask()
+            && let Some(job) = self.catalog.queue.pop_ask(self.now.tick, patience)
         {
             if let Some((sent, _)) = self.sealed_mut(&job) {
                 *sent.asks += 1;
@@ -245,15 +255,6 @@ impl Scheduler {
         let (queue, quota) = (&self.catalog.queue, &self.catalog.quota);
         let full = self.config.jobs_worth_a_ride.unwrap_or(MAX_CALLS_PER_REQUEST);
         queue.waiting_commits().min(quota.commits) >= full && !quota.is_limited(self.now.tick)
-    }
-
-    fn asks_can_wait(&self) -> bool {
-        let queue = &self.catalog.queue;
-        let is_awaited =
-            |id: &RunId| self.runs[id].is_small() && queue.oldest_unresolved_of(id).is_some();
-        self.is_catalog_saturated()
-            && queue.unresolved().1.is_some_and(|it| self.now.tick - it < ASKS_WAIT_WHEN_SATURATED)
-            && !self.active.iter().any(is_awaited)
     }
 
     /// With `hurry`, somebody is waiting, and an ask that proves needless is cheaper than the wait.
@@ -298,7 +299,7 @@ impl Scheduler {
             } else if self.runs[&job.run].is_small() {
                 self.catalog.queue.ask_first(job);
             } else {
-                self.catalog.queue.ask(job);
+                self.catalog.queue.ask_unless_answered(job, self.now.tick);
             }
         }
     }
@@ -313,5 +314,19 @@ impl Scheduler {
             }
         }
         batch.asks.into_iter().for_each(|job| self.catalog.queue.ask(job));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_failed_lookups_among_many_are_no_limit() {
+        for (sent, unchecked, is_limit) in [(500, 5, false), (500, 100, true), (8, 2, true)] {
+            let mut quota = Quota::new(Tick(0));
+            quota.adjust(Tick(0), sent, 0, unchecked);
+            assert_eq!(quota.is_limited(Tick(0)), is_limit, "{unchecked} of {sent}");
+        }
     }
 }

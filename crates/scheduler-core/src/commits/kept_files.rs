@@ -58,7 +58,7 @@ impl Scheduler {
     /// For such a job, once its turn is near.
     pub(super) fn gather_reading(&mut self, job: JobId, manifest: Manifest) {
         if !self.inspections.is_linked() {
-            return self.catalog.queue.looked(job, None);
+            return self.end_look(job, None);
         }
         let due = self.catalog.kept_files.due.entry(job.run.clone());
         due.or_insert((self.now.tick + GATHER_FOR, Vec::new())).1.push(Commit { job, manifest });
@@ -86,7 +86,7 @@ impl Scheduler {
         for job in jobs {
             if self.catalog.kept_files.asked.swap_remove(&job).is_some() {
                 self.catalog.kept_files.read.insert(job.clone(), self.now.tick);
-                self.catalog.queue.looked(job, None);
+                self.end_look(job, None);
             }
         }
     }
@@ -117,15 +117,15 @@ impl Scheduler {
 
     pub(crate) fn sweep_kept_files(&mut self) {
         let is_overdue = |_: &JobId, asked: &mut Tick| self.now.tick - *asked >= PATIENCE;
-        for (job, _) in self.catalog.kept_files.asked.extract_if(.., is_overdue) {
+        for (job, _) in self.catalog.kept_files.asked.extract_if(.., is_overdue).collect_vec() {
             self.out.count(Rare::LookGivenUp);
-            self.catalog.queue.looked(job, None);
+            self.end_look(job, None);
         }
     }
 
     pub(crate) fn give_up_on_kept_files(&mut self) {
         let KeptFiles { due, asked, .. } = mem::take(&mut self.catalog.kept_files);
         let due = due.into_values().flat_map(|(_, commits)| commits).map(|it| it.job);
-        asked.into_keys().chain(due).for_each(|job| self.catalog.queue.looked(job, None));
+        asked.into_keys().chain(due).for_each(|job| self.end_look(job, None));
     }
 }

@@ -11,6 +11,7 @@ mod looks;
 mod pace;
 mod queue;
 mod settle;
+mod turns;
 
 use std::time::Duration;
 

@@ -10,7 +10,10 @@
 //! Full batches go as soon as there is room in a window. It narrows while answers are late or lookups
 //! slow, and widens otherwise. So the catalog's queue stays short, but does not run empty while some
 //! requests wait for the store or for a lost reply. A window that has been refused or has gone unused says
-//! nothing of what the catalog takes now, so it has to grow again.
+//! nothing of what the catalog takes now, so it has to grow again. Once the queue has shown a limit, the
+//! catalog's [turns](super::turns) take the window's place for as long as there is a queue.
+//!
+//! One slow write makes all replies in flight late together. That counts as one late answer.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -18,6 +21,8 @@ use std::time::Duration;
 use itertools::Itertools;
 use rebundle_model::Tick;
 use rebundle_model::catalog_link::RequestId;
+
+use super::turns::Turns;
 
 /// How long a part-filled batch gathers when nobody is waiting for it and nothing pushes back.
 const LEAST_LINGER: Duration = Duration::from_millis(250);
@@ -63,6 +68,9 @@ pub(crate) struct Pace {
     pub requests_refused: u64,
     /// How far apart the catalog's turns are, by the last answer.
     turn: Duration,
+    turns: Turns,
+    /// What the newest answer about jobs has reported.
+    queue: Duration,
     gap: Option<Duration>,
     linger: Option<Duration>,
     last_sent: Option<Tick>,
@@ -81,6 +89,9 @@ pub(crate) struct Pace {
     extra: usize,
     last_used: Tick,
     late_in_a_row: u32,
+    /// When the last answer came that counted as late, and likewise as slow, unless a prompt one has followed.
+    last_late: Tick,
+    last_slow: Option<Tick>,
     timeouts_in_a_row: u32,
 }
 
@@ -109,15 +120,51 @@ impl Pace {
         LEAST_WINDOW + self.extra
     }
 
+    /// None unless the catalog has shown a limit.
+    pub(super) fn turn_spacing(&self) -> Option<Duration> {
+        self.turns.spacing()
+    }
+
+    pub(super) fn has_queued(&self, now: Tick) -> bool {
+        self.turns.has_queued(now)
+    }
+
+    /// When a full request should leave, unless that waits for a reply.
+    pub(super) fn full_batch_due(
+        &self,
+        now: Tick,
+        in_flight: usize,
+        window: usize,
+    ) -> Option<Tick> {
+        // Without a queue, the turns may be closer than they have seemed.
+        if self.turn_spacing().is_none() || (in_flight < window && self.queue < QUEUE.0) {
+            return (in_flight < window).then_some(now);
+        }
+        let is_later = |id: &&RequestId| self.passed.is_none_or(|(newest, _)| newest < **id);
+        let unanswered = self.unanswered.keys().rev().take_while(is_later).count();
+        (in_flight < LEAST_WINDOW || self.turns.has_room(unanswered)).then(|| self.turns.next(now))
+    }
+
+    /// The commits in a request, until it is [`Self::answered`].
+    pub(super) fn commits_in(&self, id: RequestId) -> Option<usize> {
+        self.unanswered.get(&id)?.1
+    }
+
     /// For an answer about jobs, before [`Self::answered`]. A window that is not used does not widen.
     pub(super) fn resize(&mut self, now: Tick, id: RequestId, queue: Duration, in_flight: usize) {
-        let Some(wait) = self.unanswered.get(&id).map(|(sent, _)| now - *sent) else { return };
+        let Some(&(sent, _)) = self.unanswered.get(&id) else { return };
+        let wait = now - sent;
+        // One that has been passed may have been delayed on its way, and tell of an old queue.
+        if self.passed.is_none_or(|(newest, _)| newest < id) {
+            self.turns.note_queue(now, queue);
+            self.queue = queue;
+        }
         let is_used = in_flight * 2 >= self.full_batches_at_once();
         if is_used {
             self.last_used = now;
         }
         // A lone late reply may only have been delayed on its way.
-        let is_slow = |limit| wait > limit && self.waits.back().is_some_and(|it| *it > limit);
+        let is_slow = |limit| wait > limit && self.last_slow.is_some_and(|it| it <= sent);
         if is_slow(SLOW_ANSWER) || queue > QUEUE.1 * 2 {
             self.extra /= 2;
         } else if queue > QUEUE.1 || is_slow(SLOW_ANSWER * 3 / 4) {
@@ -125,6 +172,7 @@ impl Pace {
         } else if queue < QUEUE.0 && wait < SLOW_ANSWER * 3 / 4 && is_used && self.gap.is_none() {
             self.extra = (self.extra + 1).min(WIDEST_WINDOW - LEAST_WINDOW);
         }
+        self.last_slow = (wait > SLOW_ANSWER * 3 / 4).then(|| self.last_slow.unwrap_or(now));
     }
 
     pub fn requests_per_minute(&self) -> Option<f64> {
@@ -155,7 +203,9 @@ impl Pace {
             (self.gap, self.linger, self.late_in_a_row, self.extra) = (None, None, 0, 0);
             self.answered_at.clear();
             self.waits.clear();
+            self.turns = Turns::default();
         }
+        self.turns.note_sent(now);
         while now - self.last_used >= UNUSED_FOR && self.extra > 0 {
             (self.extra, self.last_used) = (self.extra / 2, self.last_used + UNUSED_FOR);
         }
@@ -187,6 +237,9 @@ impl Pace {
         let is_late = own_wait > quickest + LATE_BY + PER_COMMIT * commits.unwrap_or(0) as u32;
         if commits.is_some() {
             remember(&mut self.waits, wait);
+            // Lookups queue at the store one behind another, so each slow answer counts.
+            self.last_slow =
+                self.last_slow.map(|it| if lookups > own_wait { sent.min(it) } else { it });
             self.passed = Some((self.passed.map_or(id, |(newest, _)| newest.max(id)), now));
         }
         if now - self.last_refused > CALM {
@@ -199,9 +252,9 @@ impl Pace {
             self.ease_gap(EASE_GAP);
             let eased = self.linger.map(|linger| linger.mul_f64(EASE_LINGER));
             self.linger = eased.filter(|linger| *linger > LEAST_LINGER);
-        } else if commits.is_some() {
+        } else if commits.is_some() && self.last_late <= sent {
             // A burst of submits makes its own answers late, and is over before batches could adapt.
-            self.late_in_a_row += 1;
+            (self.late_in_a_row, self.last_late) = (self.late_in_a_row + 1, now);
             if self.late_in_a_row >= 2 {
                 // A catalog that is merely slow is late at any pace, so this must have an end.
                 let longest = (own_wait * 2).clamp(LEAST_LINGER, LONGEST_LINGER);
@@ -222,6 +275,7 @@ impl Pace {
         self.requests_refused += 1;
         self.extra = 0;
         self.last_refused = self.last_sent.unwrap_or_default();
+        self.turns.note_refusal(self.last_refused);
         // Requests that left before the last back-off say nothing about the pace since.
         if self.backed_off.is_some_and(|newest| id <= newest) {
             return;
@@ -230,7 +284,12 @@ impl Pace {
         // A catalog that refuses has a full queue, so its latest answers came at its own pace.
         let spacings = self.answered_at.iter().tuple_windows().map(|(a, b)| *b - *a);
         let served = spacings.tail(2).max().unwrap_or_default().min(LONGEST_LINGER);
-        let gap = self.gap.unwrap_or_default().mul_f64(BACK_OFF).max(served.mul_f64(MARGIN));
+        // At first it may only have stood still, while requests left for turns that are as they were.
+        if self.gap.is_some() {
+            self.turns = Turns::default();
+        }
+        let least = self.turn_spacing().unwrap_or(served.mul_f64(MARGIN));
+        let gap = self.gap.unwrap_or_default().mul_f64(BACK_OFF).max(least);
         self.gap = Some(gap.clamp(FIRST_GAP, LONGEST_GAP));
     }
 }

@@ -27,6 +27,8 @@ pub(crate) struct CommitQueue {
     looking: BTreeMap<JobId, Option<Line>>,
     /// When a worker has found their files. That counts for their first commit.
     seen: IndexMap<JobId, Tick>,
+    /// None of those is older.
+    oldest_seen: Tick,
     /// Those of small runs, which go before all others.
     lane: VecDeque<JobId>,
     /// Runs take turns.
@@ -36,7 +38,8 @@ pub(crate) struct CommitQueue {
     is_in_turn: bool,
     /// These have had their turn, and are unresolved, so they go first.
     resends: VecDeque<JobId>,
-    asks: VecDeque<JobId>,
+    /// Each with the time at which its reply was given up on, if that may still come.
+    asks: VecDeque<(JobId, Option<Tick>)>,
     /// A reply that was no longer awaited has said that these are open.
     heard_open: BTreeSet<JobId>,
     /// The catalog has rejected a commit of each.
@@ -79,10 +82,6 @@ impl CommitQueue {
         self.looking.insert(job, None);
     }
 
-    pub(super) fn awaits_look(&self, job: &JobId) -> bool {
-        self.looking.contains_key(job)
-    }
-
     pub(super) fn looked(&mut self, job: JobId, seen: Option<Tick>) {
         let Some(line) = self.looking.remove(&job) else { return };
         self.seen.extend(seen.map(|at| (job.clone(), at)));
@@ -91,6 +90,35 @@ impl CommitQueue {
 
     pub(super) fn take_sighting(&mut self, job: &JobId, now: Tick) -> bool {
         self.seen.swap_remove(job).is_some_and(|at| now - at < SIGHTING_COUNTS_FOR)
+    }
+
+    /// Takes the jobs whose sightings no longer count out of their runs' lines. They await new looks.
+    pub(super) fn take_old_sightings(&mut self, now: Tick) -> Vec<JobId> {
+        let is_old = |at: &Tick| now - *at >= SIGHTING_COUNTS_FOR;
+        let mut old = Vec::new();
+        if !is_old(&self.oldest_seen) {
+            return old;
+        }
+        self.unsent.retain(|_, line| {
+            line.retain(|job| {
+                let stays = !self.seen.get(job).is_some_and(is_old);
+                old.extend((!stays).then(|| job.clone()));
+                stays
+            });
+            !line.is_empty()
+        });
+        self.looking.extend(old.iter().map(|job| (job.clone(), Some(Line::OfItsRun))));
+        self.seen.retain(|_, at| !is_old(at));
+        self.oldest_seen = self.seen.values().copied().min().unwrap_or(now);
+        old
+    }
+
+    pub(super) fn awaits_record(&self, job: &JobId) -> bool {
+        self.recording.contains(job)
+    }
+
+    pub(super) fn awaiting_looks(&self) -> usize {
+        self.looking.len()
     }
 
     /// They may have waited for long.
@@ -139,11 +167,16 @@ impl CommitQueue {
     }
 
     pub(super) fn ask(&mut self, job: JobId) {
-        self.asks.push_back(job);
+        self.asks.push_back((job, None));
+    }
+
+    /// For a job whose reply is given up on `now`.
+    pub(super) fn ask_unless_answered(&mut self, job: JobId, now: Tick) {
+        self.asks.push_back((job, Some(now)));
     }
 
     pub(super) fn ask_first(&mut self, job: JobId) {
-        self.asks.push_front(job);
+        self.asks.push_front((job, None));
     }
 
     pub(super) fn reject(&mut self, job: JobId) {
@@ -203,8 +236,12 @@ impl CommitQueue {
         self.unsent.get(run).map_or(0, VecDeque::len)
     }
 
-    pub(super) fn pop_ask(&mut self) -> Option<JobId> {
-        self.asks.pop_front()
+    /// The next, unless its reply may yet come within this much `patience`.
+    pub(super) fn pop_ask(&mut self, now: Tick, patience: Duration) -> Option<JobId> {
+        while self.asks.pop_front_if(|(job, _)| !self.jobs.contains_key(job)).is_some() {}
+        let is_due =
+            |(_, since): &mut (_, Option<Tick>)| since.is_none_or(|it| now - it >= patience);
+        self.asks.pop_front_if(is_due).map(|(job, _)| job)
     }
 
     pub(super) fn sent(&mut self, id: RequestId, batch: Batch) {

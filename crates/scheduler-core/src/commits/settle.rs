@@ -80,6 +80,8 @@ impl Scheduler {
     pub(super) fn on_job_answers(&mut self, request: RequestId, answers: Vec<(JobId, JobAnswer)>) {
         let batch = self.catalog.queue.stop_awaiting(request);
         let mut reasons = BTreeMap::new();
+        let took_all =
+            answers.iter().all(|(_, it)| matches!(it, JobAnswer::Recorded(_) | JobAnswer::Doubted));
         for (job, answer) in answers {
             match answer {
                 JobAnswer::Recorded(outcome) => {
@@ -107,7 +109,12 @@ impl Scheduler {
                 }
             }
         }
-        let Some(batch) = batch else { return };
+        let Some(batch) = batch else {
+            if let Some(sent) = self.catalog.pace.commits_in(request).filter(|_| took_all) {
+                self.catalog.quota.adjust(self.now.tick, sent, 0, 0);
+            }
+            return;
+        };
         let (sent, mut deferred, mut unchecked) = (batch.commits.len(), 0, 0);
         for job in batch.commits {
             if self.mark_unresolved(&job) {

@@ -115,8 +115,6 @@ struct Reruns {
 const DOZEN: Reruns = Reruns { tables: 12, jobs: 48_000, requests_per_minute: 350, look_ms: 25 };
 /// Of the 2,917 a second that its requests allow, with its start and its end.
 const DOZENS_RATE: u64 = 2400;
-/// Looks of 0.7 s lengthen both.
-const RATE_WITH_SLOW_LOOKS: u64 = 2300;
 const ONE: Reruns = Reruns { tables: 1, jobs: 12_000, requests_per_minute: 120, ..DOZEN };
 
 /// Gives their commits, and how many the catalog settled a second. Unless they `are_equal` to the
@@ -186,8 +184,7 @@ fn a_backlogs_new_files_are_looked_up_once_as_their_turn_nears() {
         for Sent { looks, .. } in sent.iter().filter(|it| it.is_seen) {
             assert!(matches!(looks[..], [age] if age < 5000 + reruns.look_ms), "{looks:?}");
         }
-        let floor = if reruns.look_ms > DOZEN.look_ms { RATE_WITH_SLOW_LOOKS } else { DOZENS_RATE };
-        assert!(reruns.tables < 12 || rate > floor, "{rate}");
+        assert!(reruns.tables < 12 || rate > DOZENS_RATE, "{rate}");
     }
 }
 

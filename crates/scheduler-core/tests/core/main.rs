@@ -2,6 +2,7 @@
 
 mod admission;
 mod bursts;
+mod choked;
 mod closing;
 mod digests;
 mod ending;

@@ -5,7 +5,9 @@
 
 mod client;
 pub mod main_job;
+pub mod reruns;
 pub mod scenes;
+mod tail;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -28,6 +30,8 @@ use rebundle_scheduler_core::{
 use uuid::Uuid;
 
 pub use client::{Ask, id};
+use tail::Groups;
+pub use tail::Tail;
 pub use worker::failure;
 use worker::{Functions, ROW_MS, Worker};
 
@@ -78,6 +82,8 @@ pub struct World {
     pub lookup_ms: Box<dyn FnMut(u64, u64) -> u64>,
     /// And how long a worker takes.
     pub look_up_ms: u64,
+    /// If set, it times all lookups, and adds to each write.
+    pub tail: Option<Tail>,
     pub long_read_ms: u64,
     /// How long it takes to have the files read that commits will keep.
     pub prepare_ms: u64,
@@ -106,6 +112,8 @@ pub struct World {
     epoch: Epoch,
     serial: u64,
     last_write: u64,
+    groups: Groups,
+    catalog_groups: Groups,
     agenda: BTreeMap<(u64, u64), Due>,
     links: BTreeMap<LinkId, usize>,
     answers: BTreeMap<CallId, Result<Answer, Problem>>,
@@ -135,6 +143,7 @@ impl World {
             largest_message: 0,
             lookup_ms: Box::new(|_, files| 2 + files / 8),
             look_up_ms: 0,
+            tail: None,
             long_read_ms: 100,
             prepare_ms: 100,
             on_prepare: Box::new(|_, _| {}),
@@ -154,6 +163,8 @@ impl World {
             epoch: Epoch(1),
             serial: 0,
             last_write: 0,
+            groups: Groups::default(),
+            catalog_groups: Groups::default(),
             agenda: BTreeMap::new(),
             links: BTreeMap::new(),
             answers: BTreeMap::new(),
@@ -175,6 +186,11 @@ impl World {
 
     pub fn set_faults(&mut self, faults: Faults) {
         self.edit(Peer(0), catalog::Edit::SetFaults(faults));
+    }
+
+    /// No write of the catalog becomes durable for so long, as behind one slow mark.
+    pub fn hold_up_catalog_writes(&mut self, ms: u64) {
+        self.catalog_groups.hold_up(self.now, ms);
     }
 
     fn edit(&mut self, peer: Peer, edit: catalog::Edit) {
@@ -354,7 +370,10 @@ impl World {
         match action {
             Action::Write { ticket, changes } => {
                 self.records_written += changes.len();
-                self.last_write = self.last_write.max(self.now + self.write_ms);
+                let durable = self.tail.as_mut().map_or(self.now + self.write_ms, |tail| {
+                    self.groups.durable_at(self.now, || self.write_ms + tail.request_ms())
+                });
+                self.last_write = self.last_write.max(durable);
                 self.after(self.last_write - self.now, Due::Write(self.epoch, ticket, changes));
             }
             Action::Read { read, lookup } => {
@@ -384,6 +403,15 @@ impl World {
                         self.now,
                         &Vec::from_iter(jobs.iter().map(|it| it.job.clone())),
                     );
+                    if let Some(tail) = &mut self.tail {
+                        let looks = Vec::from_iter(jobs.iter().map(|it| (tail.request_ms(), it)));
+                        for (ms, staged) in looks {
+                            let found = ToScheduler::LookedUp(vec![(staged.job.clone(), true)]);
+                            let event = Event::FromWorker { link, message: found };
+                            self.after(ms, Due::Scheduler(self.epoch, event));
+                        }
+                        return;
+                    }
                 }
                 self.after(ms, Due::ToWorker(link, message));
             }
@@ -443,7 +471,12 @@ impl World {
         for action in self.catalog.step(self.clock(), &self.catalog_store, event) {
             match action {
                 catalog::Action::Persist(ticket, changes) => {
-                    self.after(self.catalog_write_ms, Due::CatalogWrite(ticket, changes));
+                    let ms = self.catalog_write_ms;
+                    let durable = self.tail.as_mut().map_or(self.now + ms, |tail| {
+                        self.catalog_groups.durable_at(self.now, || ms + tail.request_ms())
+                    });
+                    let durable = durable.max(self.catalog_groups.last_ends);
+                    self.after(durable - self.now, Due::CatalogWrite(ticket, changes));
                 }
                 catalog::Action::CheckFiles(check, lookups) => {
                     let files: Vec<_> = lookups.into_iter().map(|it| it.file).collect();
@@ -456,9 +489,17 @@ impl World {
                             Sighting::Found { bytes: *bytes, etag: "etag".into() }
                         }
                     };
-                    let checked =
-                        catalog::Event::FilesChecked(check, files.iter().map(sight).collect());
-                    let ms = (self.lookup_ms)(self.now, files.len() as u64);
+                    let (ms, have_ended) = match &mut self.tail {
+                        Some(tail) => tail.until_lull(files.len()),
+                        None => (
+                            (self.lookup_ms)(self.now, files.len() as u64),
+                            vec![true; files.len()],
+                        ),
+                    };
+                    let sightings = files.iter().zip(have_ended).map(|(file, has_ended)| {
+                        if has_ended { sight(file) } else { Sighting::Pending }
+                    });
+                    let checked = catalog::Event::FilesChecked(check, sightings.collect());
                     self.after(ms, Due::Catalog(checked));
                 }
                 catalog::Action::LongRead(read) => {
