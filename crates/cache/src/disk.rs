@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -12,11 +13,21 @@ use tokio::time::timeout;
 /// that is slower than the line serves only as much as it can.
 const PATIENCE: Duration = Duration::from_millis(250);
 const SLOWEST_BYTES_PER_SECOND: f64 = 40e6;
-/// With this much of the slot's memory waiting for the disk, no more is kept.
-const MAX_UNWRITTEN_BYTES: usize = 16 << 20;
+/// With this much waiting for the disk, further bytes wait only while their reader holds them anyway.
+pub const MAX_HELD_BYTES: usize = 16 << 20;
+/// With this much, no more is kept, since reads wait behind it.
+const MAX_UNWRITTEN_BYTES: usize = 48 << 20;
 const STACK_BYTES: usize = 256 << 10;
 
 type Job = Box<dyn FnOnce() + Send>;
+
+struct Shared(Arc<Bytes>);
+
+impl AsRef<[u8]> for Shared {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
 
 #[derive(Default)]
 pub struct Disk {
@@ -63,16 +74,24 @@ impl Disk {
         answer.ok()
     }
 
-    /// Later, or not at all.
-    pub fn write(&self, bytes: usize, write: impl FnOnce() + Send + 'static) {
-        let unwritten = self.unwritten_bytes.clone();
-        if unwritten.load(Relaxed) < MAX_UNWRITTEN_BYTES {
-            unwritten.fetch_add(bytes, Relaxed);
-            self.queue(move || {
-                write();
-                unwritten.fetch_sub(bytes, Relaxed);
-            });
+    /// Later, or not at all. It gives the bytes back for their reader.
+    pub fn write(&self, bytes: Bytes, write: impl FnOnce(&[u8]) + Send + 'static) -> Bytes {
+        let (unwritten, length) = (self.unwritten_bytes.clone(), bytes.len());
+        let waiting = unwritten.load(Relaxed);
+        if waiting >= MAX_UNWRITTEN_BYTES {
+            return bytes;
         }
+        unwritten.fetch_add(length, Relaxed);
+        let bytes = Arc::new(bytes);
+        let (weak, held) =
+            (Arc::downgrade(&bytes), (waiting < MAX_HELD_BYTES).then(|| bytes.clone()));
+        self.queue(move || {
+            if let Some(bytes) = held.or_else(|| weak.upgrade()) {
+                write(&bytes);
+            }
+            unwritten.fetch_sub(length, Relaxed);
+        });
+        Bytes::from_owner(Shared(bytes))
     }
 
     #[cfg(test)]

@@ -138,15 +138,13 @@ impl Entry {
         assert_eq!(fetched.len() as u64, blocks.end - blocks.start, "a fetch is exact");
         let _was_known = self.is_current.set(());
         let (folder, layout, file) = (self.cache.folder.clone(), self.layout, self.file.clone());
-        let bytes = fetched.clone();
-        self.cache.disk.write(bytes.len(), move || {
+        Ok(self.cache.disk.write(fetched, move |bytes| {
             if let Some(file) = file.lock().expect("no holder panics").if_kept()
                 && room::take(&folder, Layout::room_for(bytes.len()))
             {
-                let _is_a_miss_at_worst = layout.write(file, blocks.start, &bytes);
+                let _is_a_miss_at_worst = layout.write(file, blocks.start, bytes);
             }
-        });
-        Ok(fetched)
+        }))
     }
 }
 

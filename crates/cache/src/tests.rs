@@ -164,13 +164,31 @@ async fn what_the_store_gave_wrongly_is_forgotten() {
 async fn a_disk_that_hangs_is_passed_over() {
     let (world, (file, content)) = (World::new(u64::MAX), object("a", "1"));
     let (_hangs, released) = std::sync::mpsc::channel::<()>();
-    world.cache.disk.write(1, move || _ = released.recv());
+    world.cache.disk.write(Bytes::new(), move |_| _ = released.recv());
     let (entry, began) = (world.cache.entry(&file).unwrap(), tokio::time::Instant::now());
     for _ in 0..100 {
         let read = entry.read(0..9, async |_| Ok::<_, ()>(content.slice(..9))).await;
         assert_eq!(read, Ok(content.slice(..9)));
     }
     assert!(began.elapsed() < Duration::from_secs(1));
+}
+
+#[test]
+fn a_busy_disk_gets_what_a_scan_still_holds_and_keeps_little_else_alive() {
+    let disk = Disk::default();
+    let (busy, released) = std::sync::mpsc::channel::<()>();
+    disk.write(Bytes::new(), move |_| _ = released.recv());
+    let (written, firsts) = std::sync::mpsc::channel();
+    let write = |first: u8, length: usize| {
+        let written = written.clone();
+        disk.write(vec![first; length].into(), move |it| written.send(it[0]).unwrap())
+    };
+    write(1, disk::MAX_HELD_BYTES);
+    let _still_read = write(2, 1000);
+    write(3, 1000);
+    drop(busy);
+    disk.finish();
+    assert_eq!(Vec::from_iter(firsts.try_iter()), [1, 2]);
 }
 
 #[tokio::test(start_paused = true)]
