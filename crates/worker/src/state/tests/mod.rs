@@ -68,7 +68,9 @@ fn line(action: Action) -> Option<String> {
             let results = hello.results.iter().map(|result| format!(", result {}", result.span));
             format!("hello{}", holding.chain(results).collect::<String>())
         }
-        Action::ToScheduler(ToScheduler::LookedUp(_)) => unreachable!("the server sends that"),
+        Action::ToScheduler(ToScheduler::LookedUp(_) | ToScheduler::InspectionRoom(_)) => {
+            unreachable!("the server sends that")
+        }
         Action::ToScheduler(ToScheduler::Draining) => "draining".into(),
         Action::ToScheduler(ToScheduler::Heartbeat(_)) | Action::ToSlot(_, ToSlot::Plan(_)) => {
             return None;
