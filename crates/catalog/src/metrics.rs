@@ -20,6 +20,7 @@ pub struct Metrics {
     pub read_seconds: Counter<f64, AtomicU64>,
     pub inspections: Gauge,
     pub filtered_files: Gauge,
+    pub hash_upkeeps: Counter,
     runs: Labelled,
     jobs: Labelled,
     rare_paths: Labelled,
@@ -36,6 +37,7 @@ impl Metrics {
             read_seconds,
             inspections,
             filtered_files,
+            hash_upkeeps,
             runs,
             jobs,
             rare_paths,
@@ -60,6 +62,11 @@ impl Metrics {
                 "filtered_files",
                 "Imported files that have a filter",
                 filtered_files,
+            );
+            registry.register(
+                "hash_upkeeps",
+                "Checks of hashes made ahead of submits",
+                hash_upkeeps,
             );
             registry.register("runs", "Runs opened, refused, finished and closed", runs);
             registry.register("jobs", "Outcomes recorded, and commits rejected", jobs);

@@ -17,8 +17,8 @@ pub fn check_alone(
     inspect: impl FnMut(Encoded) -> Result<Encoded> + Send,
 ) -> Result<bool> {
     let desk = Alone { sources: &question.function.sources, files, inspect: Mutex::new(inspect) };
-    let found = block_on(compare_columns(&desk, &columns(question)))?;
-    block_on(judge(&desk, question, &found))
+    let found = block_on(compare_columns(&desk, &columns(question), None))?;
+    block_on(judge(&desk, question, &found.repeats))
 }
 
 struct Alone<'a, F> {
@@ -47,6 +47,10 @@ impl<F: FnMut(Encoded) -> Result<Encoded> + Send> Desk for Alone<'_, F> {
     }
 
     async fn remove(&self, _: &HashColumn, _: &IndexPart) -> Result<()> {
+        Ok(())
+    }
+
+    async fn replace(&self, _: &HashColumn, _: &[IndexPart], _: &IndexPart) -> Result<()> {
         Ok(())
     }
 

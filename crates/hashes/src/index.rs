@@ -1,21 +1,19 @@
 //! Brings the indexes of hash columns up to their tables' pinned versions, and compares them.
 
 use std::collections::{BTreeSet, HashSet};
-use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_model::Problem;
 use rebundle_model::hash_keys::{
-    BUCKETS, Compare, Compared, HashColumn, HashQuestion, IndexColumn, IndexPart, Repeats, Segment,
+    HashColumn, HashFact, HashQuestion, IndexColumn, IndexPart, PartId, Segment,
 };
 use rebundle_model::table::{SourceFile, TablePin};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::compare::compare_parts;
 use crate::{BATCH_FILES, BATCH_ROWS, Desk, INSPECTIONS_AT_ONCE, Result, batches};
 
-/// What one comparison merges, unless a single bucket has more.
-const ENTRIES_PER_COMPARISON: u64 = 4 << 20;
 /// Each append leaves a small part, and each part costs every comparison its requests. Beyond this
 /// many, their files are indexed again together.
 const MAX_SMALL_PARTS: usize = 16;
@@ -35,17 +33,24 @@ pub fn columns(question: &HashQuestion) -> Vec<(HashColumn, &TablePin)> {
     columns
 }
 
-/// Reads only files that no index has yet. Nobody else may change these indexes meanwhile.
+/// Reads only files that no index has yet, and compares only what an `earlier` fact of the same columns
+/// leaves open. Nobody else may change these indexes meanwhile.
 pub async fn compare_columns(
     desk: &impl Desk,
     columns: &[(HashColumn, &TablePin)],
-) -> Result<Repeats> {
+    earlier: Option<&HashFact>,
+) -> Result<HashFact> {
     let mut lost = BTreeSet::new();
     for _ in 0..TRIES {
         let updates = Vec::from_iter(columns.iter().map(|it| update(desk, &it.0, it.1, &lost)));
-        let compared = compare(desk, try_join_all(updates).await?.concat()).await?;
+        let indexes = try_join_all(updates).await?;
+        let compared = compare_parts(desk, &indexes, earlier).await?;
         if compared.lost.is_empty() {
-            return Ok(compared.repeats);
+            return Ok(HashFact {
+                versions: columns.iter().map(|(_, pin)| pin.version).collect(),
+                repeats: compared.repeats,
+                parts: indexes.iter().map(|parts| parts.iter().map(id).collect()).collect(),
+            });
         }
         lost = compared.lost;
     }
@@ -57,13 +62,21 @@ pub fn keeps_losing(lost: &BTreeSet<String>) -> Problem {
     Problem::unavailable(format!("the store has lost or damaged `{key}`, which was just written"))
 }
 
-/// Gives the segments that together have all hashes of the pinned version, and no others.
+pub fn id(part: &IndexPart) -> PartId {
+    PartId(xxh3_64(&Vec::from_iter(part.files.iter().flat_map(|it| it.to_le_bytes()))))
+}
+
+pub fn is_small(part: &IndexPart) -> bool {
+    part.files.len() < BATCH_FILES / 4 && part.rows < BATCH_ROWS / 4
+}
+
+/// Gives the parts that together have all hashes of the pinned version, and no others.
 async fn update(
     desk: &impl Desk,
     column: &HashColumn,
     source: &TablePin,
     lost: &BTreeSet<String>,
-) -> Result<Vec<Segment>> {
+) -> Result<Vec<IndexPart>> {
     let mut files = stamped(source, desk.files(source).await?);
     let (kept, outdated) = sort_out(desk.index(column).await?, &files, lost);
     let removals = Vec::from_iter(outdated.iter().map(|part| async move {
@@ -78,17 +91,18 @@ async fn update(
         let (stamps, files): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let rows = files.iter().map(|file| file.rows).sum();
         let question = IndexColumn { source: source.clone(), column: column.name.clone(), files };
-        let part = IndexPart { files: stamps, rows, segments: desk.ask(question).await? };
+        let segments = desk.ask(question).await?;
+        let part = IndexPart { files: stamps, rows, segments, made_of: Vec::new() };
         desk.add(column, &part).await?;
         Ok::<_, Problem>(part)
     });
     let additions = stream::iter(Vec::from_iter(additions)).buffer_unordered(INSPECTIONS_AT_ONCE);
     let added: Vec<_> = additions.try_collect().await?;
-    Ok(kept.into_iter().chain(added).flat_map(|part| part.segments).collect())
+    Ok(kept.into_iter().chain(added).collect())
 }
 
 /// The files with rows, each with a digest of all that decides what is read from it.
-fn stamped(source: &TablePin, files: Vec<SourceFile>) -> Vec<(u64, SourceFile)> {
+pub fn stamped(source: &TablePin, files: Vec<SourceFile>) -> Vec<(u64, SourceFile)> {
     let shape = serde_json::to_vec(&(&source.columns, &source.block_column));
     let shape = xxh3_64(&shape.expect("columns are plain data"));
     let stamp = |file: SourceFile| {
@@ -105,33 +119,14 @@ fn sort_out(
     lost: &BTreeSet<String>,
 ) -> (Vec<IndexPart>, Vec<IndexPart>) {
     let present: HashSet<_> = files.iter().map(|(stamp, _)| stamp).collect();
+    let is_readable = |it: &Segment| it.layout.is_some() && !lost.contains(&it.key);
     let (mut kept, mut outdated): (Vec<_>, Vec<_>) = parts.into_iter().partition(|part| {
         part.files.iter().all(|stamp| present.contains(stamp))
-            && !part.segments.iter().any(|segment| lost.contains(&segment.key))
+            && part.segments.iter().all(is_readable)
     });
-    let is_small = |it: &IndexPart| it.files.len() < BATCH_FILES / 4 && it.rows < BATCH_ROWS / 4;
     let has_new_files = kept.iter().map(|part| part.files.len()).sum::<usize>() < files.len();
     if has_new_files && kept.iter().filter(|part| is_small(part)).count() >= MAX_SMALL_PARTS {
         outdated.extend(kept.extract_if(.., |part| is_small(part)));
     }
     (kept, outdated)
-}
-
-/// Shares the buckets between workers.
-pub async fn compare(desk: &impl Desk, segments: Vec<Segment>) -> Result<Compared> {
-    let entries: u64 = segments.iter().map(|segment| segment.entries).sum();
-    let (shares, segments) =
-        (entries.div_ceil(ENTRIES_PER_COMPARISON).min(BUCKETS), Arc::new(segments));
-    let ask = |share| {
-        let buckets = share * BUCKETS / shares..(share + 1) * BUCKETS / shares;
-        desk.ask(Compare { segments: segments.clone(), buckets })
-    };
-    let mut all = Compared::default();
-    for Compared { repeats, lost } in try_join_all(Vec::from_iter((0..shares).map(ask))).await? {
-        all.lost.extend(lost);
-        all.repeats.is_any_in_two_blocks |= repeats.is_any_in_two_blocks;
-        all.repeats.bundles = all.repeats.bundles.union(&repeats.bundles);
-        all.repeats.example = all.repeats.example.or(repeats.example);
-    }
-    Ok(all)
 }

@@ -8,7 +8,9 @@
 //! Workers do all the reading. This crate only shares it out, through a [`Desk`].
 
 mod alone;
+mod compare;
 mod index;
+mod merge;
 mod ties;
 pub mod words;
 
@@ -20,6 +22,7 @@ use rebundle_model::table::{SourceFile, TablePin};
 
 pub use crate::alone::check_alone;
 pub use crate::index::{columns, compare_columns};
+pub use crate::merge::Merged;
 pub use crate::ties::judge;
 
 type Result<T> = std::result::Result<T, Problem>;
@@ -42,6 +45,14 @@ pub trait Desk: Sync {
     async fn add(&self, column: &HashColumn, part: &IndexPart) -> Result<()>;
 
     async fn remove(&self, column: &HashColumn, part: &IndexPart) -> Result<()>;
+
+    /// Both at once, or neither.
+    async fn replace(
+        &self,
+        column: &HashColumn,
+        parts: &[IndexPart],
+        merged: &IndexPart,
+    ) -> Result<()>;
 
     async fn delete(&self, segments: &[Segment]) -> Result<()>;
 }

@@ -10,7 +10,8 @@ use rebundle_model::inspection::Question;
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BundleId, BundleSet, Problem};
 
-use crate::index::{compare, keeps_losing};
+use crate::compare::compare;
+use crate::index::keeps_losing;
 use crate::words::{null_in_list, repeated, unchecked_keys, unchecked_list};
 use crate::{Desk, INSPECTIONS_AT_ONCE, Result, batches};
 
@@ -75,7 +76,7 @@ impl<D: Desk> Keys<'_, D> {
                 Err(cause) => return self.desk.delete(&segments).await.map(|()| Err(cause)),
             }
         }
-        let compared = compare(self.desk, segments.clone()).await?;
+        let compared = compare(self.desk, &segments, &[]).await?;
         self.desk.delete(&segments).await?;
         if !compared.lost.is_empty() {
             return Err(keeps_losing(&compared.lost));

@@ -5,7 +5,7 @@
 //! deleted at any time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use derive_more::From;
@@ -18,8 +18,25 @@ use crate::plan::{Function, Splitting};
 use crate::table::{SourceFile, TablePin, TableVersion, WholeInput};
 use crate::{BundleId, BundleSet, RunId, TableId, TableName, UnixMillis, UserName};
 
-/// Fingerprints fall evenly into this many buckets, which can be compared apart.
-pub const BUCKETS: u64 = 256;
+/// In lower case and without `_`. Others, such as `parent_hash`, may name another bundle's rows.
+const HASH_COLUMNS: [&str; 7] = [
+    "blockhash",
+    "calltxhash",
+    "evtblockhash",
+    "evttxhash",
+    "transactionhash",
+    "txhash",
+    "txnhash",
+];
+/// A table whose name holds one of these may call its own just `hash`.
+const HASHED_TABLES: [&str; 3] = ["block", "transaction", "tx"];
+
+/// Whether, by its name, the column has the hash of each row's transaction or block.
+pub fn is_hash(table: &str, column: &str) -> bool {
+    let name = column.to_lowercase().replace('_', "");
+    let is_own = name == "hash" && HASHED_TABLES.iter().any(|word| table.contains(word));
+    is_own || HASH_COLUMNS.contains(&name.as_str())
+}
 
 /// SQL in which only hashes keep the rows of some join, group or window together.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -94,6 +111,23 @@ pub struct Segment {
     pub key: String,
     pub etag: String,
     pub entries: u64,
+    /// None for one from before format 9, which is made again when it is needed.
+    #[serde(default)]
+    pub layout: Option<SegmentLayout>,
+}
+
+/// Says where in a segment any fingerprint would lie, so that no directory has to be read.
+///
+/// Fingerprints are sorted, and shared out, by their first 64 bits: their *prefix*.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SegmentLayout {
+    /// Its entries count their blocks from this one.
+    pub first_block: u64,
+    /// Of its prefixes.
+    pub lowest: u64,
+    pub highest: u64,
+    /// How many places an entry is, at most, from where even spacing would put it.
+    pub drift: u64,
 }
 
 /// One column's hashes in some files. It serves every version that has all of those.
@@ -103,7 +137,14 @@ pub struct IndexPart {
     pub files: Vec<u64>,
     pub rows: u64,
     pub segments: Vec<Segment>,
+    /// The parts that it was merged from, if it was.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub made_of: Vec<PartId>,
 }
+
+/// A digest of a part's files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct PartId(pub u64);
 
 /// The hashes that lie in several places.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -112,6 +153,14 @@ pub struct Repeats {
     /// Those that share a hash with another.
     pub bundles: BundleSet,
     pub example: Option<Repeat>,
+}
+
+impl Repeats {
+    pub fn add(&mut self, other: &Self) {
+        self.is_any_in_two_blocks |= other.is_any_in_two_blocks;
+        self.bundles = self.bundles.union(&other.bundles);
+        self.example = self.example.or(other.example);
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -126,12 +175,16 @@ pub struct HashFact {
     /// Of each column's table.
     pub versions: Vec<TableVersion>,
     pub repeats: Repeats,
+    /// Of each column, the parts that were compared. Empty before format 9.
+    #[serde(default)]
+    pub parts: Vec<Vec<PartId>>,
 }
 
 #[derive(Clone, Debug, From, Serialize, Deserialize)]
 pub enum HashInspection {
     IndexColumn(IndexColumn),
     Compare(Compare),
+    Merge(Merge),
     IndexKeys(IndexKeys),
     FindNull(FindNull),
     ShowKey(ShowKey),
@@ -154,6 +207,7 @@ macro_rules! questions {
 questions! {
     IndexColumn => Vec<Segment>,
     Compare => Compared,
+    Merge => Option<Vec<Segment>>,
     IndexKeys => Computed<Vec<Segment>>,
     FindNull => Computed<bool>,
     ShowKey => Computed<Option<String>>,
@@ -166,11 +220,22 @@ pub struct IndexColumn {
     pub files: Vec<SourceFile>,
 }
 
-/// Merges some buckets of all these segments.
+/// Finds the repeats of those hashes in `segments` that have these prefixes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Compare {
-    pub segments: Arc<Vec<Segment>>,
-    pub buckets: Range<u64>,
+    pub segments: Vec<Segment>,
+    /// They are only searched for those hashes.
+    pub against: Vec<Segment>,
+    pub prefixes: RangeInclusive<u64>,
+}
+
+/// Writes the entries with these prefixes again, into segments that do not overlap. The answer is None
+/// if one of `segments` is missing or damaged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Merge {
+    pub table: TableId,
+    pub segments: Vec<Segment>,
+    pub prefixes: RangeInclusive<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -12,6 +12,8 @@ use crate::{Records, Result};
 pub enum HashRecord {
     AddPart(HashColumn, IndexPart),
     RemovePart(HashColumn, IndexPart),
+    /// Replaces the parts by one that has all their files.
+    Merge(HashColumn, Vec<IndexPart>, IndexPart),
     /// Replaces what was known of these columns, which are sorted.
     Fact(Vec<HashColumn>, HashFact),
 }
@@ -45,7 +47,9 @@ pub fn makers(records: &dyn Records, target: TableId) -> Result<Makers> {
 
 pub(crate) fn record(txn: &mut Txn, record: &HashRecord) -> Result<()> {
     let table = match record {
-        HashRecord::AddPart(column, _) | HashRecord::RemovePart(column, _) => column.table,
+        HashRecord::AddPart(column, _)
+        | HashRecord::RemovePart(column, _)
+        | HashRecord::Merge(column, ..) => column.table,
         HashRecord::Fact(columns, _) => columns[0].table,
     };
     // A purge does not look again at the keys that it has passed.
@@ -55,6 +59,10 @@ pub(crate) fn record(txn: &mut Txn, record: &HashRecord) -> Result<()> {
     match record {
         HashRecord::AddPart(column, part) => txn.put(keys::index_part(column, part), part),
         HashRecord::RemovePart(column, part) => txn.delete(keys::index_part(column, part)),
+        HashRecord::Merge(column, parts, merged) => {
+            parts.iter().for_each(|part| txn.delete(keys::index_part(column, part)));
+            txn.put(keys::index_part(column, merged), merged);
+        }
         HashRecord::Fact(columns, fact) => txn.put(keys::hash_fact(columns), fact),
     }
     Ok(())

@@ -9,8 +9,6 @@ mod hashes;
 mod import;
 mod lost_rows;
 mod rows;
-mod segments;
-mod sightings;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -7,18 +7,6 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator};
 use rebundle_abi::{CANONICAL_HEX, ORDER_GUARD};
 use rebundle_model::BUNDLE_BLOCKS;
 
-/// In lower case and without `_`. Others, such as `parent_hash`, may name another bundle's rows.
-const HASH_COLUMNS: [&str; 7] = [
-    "blockhash",
-    "calltxhash",
-    "evtblockhash",
-    "evttxhash",
-    "transactionhash",
-    "txhash",
-    "txnhash",
-];
-/// A table whose name holds one of these may call its own just `hash`.
-const HASHED_TABLES: [&str; 3] = ["block", "transaction", "tx"];
 /// They write a hash another way.
 const SPELLINGS: [&str; 6] = ["decode", "encode", "hex", "lower", "unhex", "upper"];
 
@@ -34,9 +22,7 @@ pub const BLOCK: Kind = Kind::Block { divisor: 1, factor: 1 };
 
 impl Kind {
     pub fn of_hash(table: &str, column: &str) -> Option<Self> {
-        let name = column.to_lowercase().replace('_', "");
-        let is_own = name == "hash" && HASHED_TABLES.iter().any(|word| table.contains(word));
-        (is_own || HASH_COLUMNS.contains(&name.as_str())).then_some(Self::Hash)
+        rebundle_model::hash_keys::is_hash(table, column).then_some(Self::Hash)
     }
 }
 

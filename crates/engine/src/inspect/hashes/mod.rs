@@ -1,5 +1,12 @@
 //! Indexes hashes and a function's keys, and compares the indexes.
 
+mod compare;
+mod segments;
+mod sightings;
+mod sorter;
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,12 +14,12 @@ use anyhow::Result;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Schema, UInt64Type};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use itertools::Itertools;
 use rebundle_columnar::scan_schema;
 use rebundle_model::hash_keys::{
-    BUCKETS, Compare, Compared, Computed, FindNull, HashInspection, IndexColumn, IndexKeys,
-    KeyedFunction, Segment, ShowKey, TieKeys,
+    Computed, FindNull, HashInspection, IndexColumn, IndexKeys, KeyedFunction, Segment, ShowKey,
+    TieKeys,
 };
 use rebundle_model::inspection_link::Encoded;
 use rebundle_model::table::{SourceFile, TablePin};
@@ -23,8 +30,9 @@ use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::timeout;
 
-use super::segments::{self, SegmentWriter};
-use super::sightings::{BOTH_SIDES, Sighting, Sightings, fingerprints};
+use self::compare::{compare, merge};
+use self::segments::SegmentWriter;
+use self::sightings::{BOTH_SIDES, Sighting, fingerprints};
 use super::{Room, answer};
 use crate::Fault;
 use crate::check::cells;
@@ -33,7 +41,7 @@ use crate::sql::{SqlFunction, TieInputs, Ties, Unknown, Whole, block_first};
 use crate::task::Stores;
 
 const READERS: usize = 4;
-const SEGMENTS_AT_ONCE: u64 = 64;
+const WAITING_BATCHES: usize = 32;
 /// A function may compute for ever. Each file and each byte add to its time.
 const LEAST_TIME: Duration = Duration::from_secs(2 * 60);
 const TIME_PER_FILE: Duration = Duration::from_secs(1);
@@ -46,7 +54,14 @@ pub async fn inspect(
 ) -> Result<Encoded, Problem> {
     match question {
         HashInspection::IndexColumn(it) => answer(it, |it| index_column(stores, room, it)).await,
-        HashInspection::Compare(it) => answer(it, |it| compare(stores, room, it)).await,
+        HashInspection::Compare(it) => {
+            let store = stores.data()?;
+            answer(it, |it| compare(store, room, it)).await
+        }
+        HashInspection::Merge(it) => {
+            let store = stores.data()?;
+            answer(it, |it| merge(store, room, it)).await
+        }
         HashInspection::IndexKeys(it) => answer(it, |it| index_keys(stores, room, it)).await,
         HashInspection::FindNull(it) => answer(it, |it| find_null(stores, room, it)).await,
         HashInspection::ShowKey(it) => answer(it, |it| show_key(stores, room, it)).await,
@@ -58,7 +73,7 @@ async fn index_column(
     room: Room,
     IndexColumn { source, column, files }: IndexColumn,
 ) -> Result<Vec<Segment>> {
-    let (sender, mut read) = mpsc::channel(READERS);
+    let (sender, mut read) = mpsc::channel(WAITING_BATCHES);
     let mut readers = JoinSet::new();
     for files in files.chunks(files.len().div_ceil(READERS)) {
         let (stores, source, column) = (stores.clone(), source.clone(), column.clone());
@@ -99,30 +114,6 @@ async fn read_column(
         }
     }
     Ok(())
-}
-
-async fn compare(stores: Arc<Stores>, room: Room, question: Compare) -> Result<Compared> {
-    let Compare { segments, buckets } = question;
-    let (store, budget) = (stores.data()?, room.budget());
-    let most = segments.iter().map(|it| it.entries).max().unwrap_or(0) * Sighting::BYTES as u64;
-    let share = (most * (buckets.end - buckets.start) / BUCKETS).max(1);
-    let at_once = (budget.scan() as u64 / share).clamp(1, SEGMENTS_AT_ONCE);
-    let read = |segment: Segment| {
-        let (store, buckets) = (store.clone(), buckets.clone());
-        async move { segments::read(&*store, &segment, buckets).await.map(|it| (segment.key, it)) }
-    };
-    let mut reads = stream::iter(segments.to_vec()).map(read).buffer_unordered(at_once as usize);
-    let mut seen = Sightings::new(&room.scratch, budget.operators());
-    let mut compared = Compared::default();
-    while let Some((key, bytes)) = reads.try_next().await? {
-        match bytes {
-            Some(it) => {
-                it.as_chunks().0.iter().try_for_each(|it| seen.add(Sighting::decode(it)))?
-            }
-            None => _ = compared.lost.insert(key),
-        }
-    }
-    Ok(Compared { repeats: seen.repeats()?, ..compared })
 }
 
 async fn index_keys(

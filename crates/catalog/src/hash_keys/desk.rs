@@ -1,28 +1,23 @@
-//! Answers a submit's question about hashes from what is recorded, and has workers find out the rest.
+//! One check of hashes: its turns, its records, and its way to the workers.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
-use axum::extract::State;
 use futures::TryStreamExt;
 use itertools::Itertools;
 use object_store::ObjectMeta;
-use parking_lot::Mutex;
 use rebundle_catalog_core::hash_keys::{self, HashRecord};
 use rebundle_catalog_core::{Command, Result, read};
-use rebundle_model::hash_keys::{
-    HashCheck, HashColumn, HashFact, HashQuestion, IndexPart, Makers, Repeats, Segment,
-    SharedHashes,
-};
+use rebundle_hashes::Merged;
+use rebundle_model::hash_keys::{HashCheck, HashColumn, HashFact, IndexPart, Repeats, Segment};
 use rebundle_model::inspection::Question;
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::{BundleSet, Problem, ProblemKind, TableId, UserName, layout};
-use rebundle_node::http::Json;
-use rebundle_node::{ApiResult, Caller, Turns};
+use rebundle_node::Turn;
 
 use crate::{Shared, listings, stored};
 
@@ -32,90 +27,24 @@ const STRAY_AFTER: Duration = Duration::from_hours(24);
 const OUTAGE_PATIENCE: Duration = Duration::from_mins(10);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
-pub struct HashChecks {
-    /// Submits that need the same column wait for one indexing of it.
-    columns: Turns<HashColumn>,
-    under_way: Mutex<Vec<Weak<(UserName, HashCheck)>>>,
-}
-
-/// Whether each hash lies in one block, unless the function is refused.
-pub async fn of_submit(
-    State(shared): State<Shared>,
-    caller: Caller,
-    Json(question): Json<HashQuestion>,
-) -> ApiResult<bool> {
-    caller.require_scheduler()?;
-    let desk = Desk::new(&shared, &question.user, &question.function.sources);
-    let repeats = desk.repeats(&rebundle_hashes::columns(&question)).await?;
-    Ok(Json(through_outages(|| rebundle_hashes::judge(&desk, &question, &repeats)).await?))
-}
-
-pub async fn of_columns(
-    State(state): State<Shared>,
-    caller: Caller,
-    Json(question): Json<SharedHashes>,
-) -> ApiResult<Repeats> {
-    caller.require_scheduler()?;
-    Ok(Json(shared(&state, &question).await?))
-}
-
-pub async fn makers(
-    State(shared): State<Shared>,
-    caller: Caller,
-    Json(target): Json<TableId>,
-) -> ApiResult<Makers> {
-    caller.require_scheduler()?;
-    Ok(Json(shared.read(move |it| hash_keys::makers(it, target)).await?))
-}
-
-pub async fn shared(
-    shared: &Shared,
-    SharedHashes { user, columns, within }: &SharedHashes,
-) -> Result<Repeats> {
-    let mut desk = Desk::new(shared, user, columns.iter().map(|(pin, _)| pin));
-    if let Some((((last, _), others), bundles)) = columns.split_last().zip(within.as_ref()) {
-        let adds_files = others.iter().any(|it| it.0.id == last.id && it.0.version != last.version);
-        desk.part = Some(Part { pin: last, bundles, adds_files });
-    }
-    let pinned = columns
-        .iter()
-        .rev()
-        .map(|(pin, name)| (HashColumn { table: pin.id, name: name.clone() }, pin));
-    let pinned = Vec::from_iter(BTreeMap::from_iter(pinned));
-    desk.repeats(&pinned).await
-}
-
-/// List the checks of hashes that the caller's submits and dry runs wait for
-#[utoipa::path(get, path = "/api/v1/hash-checks",
-    responses((status = OK, body = [HashCheck]), (status = "default", body = Problem)))]
-pub async fn hash_checks(
-    State(shared): State<Shared>,
-    caller: Caller,
-) -> ApiResult<Vec<HashCheck>> {
-    caller.require_user()?;
-    let under_way = shared.hash_checks.under_way.lock();
-    let own = under_way.iter().filter_map(Weak::upgrade).filter(|it| it.0 == caller.name());
-    Ok(Json(own.map(|it| it.1.clone()).collect()))
-}
-
-struct Desk<'a> {
+pub struct Desk<'a> {
     shared: &'a Shared,
-    /// It is listed for as long as this lasts.
+    asker: Asker,
+    /// A user's is listed for as long as this lasts.
     check: Arc<(UserName, HashCheck)>,
     tables: Vec<TableId>,
     /// What is found with one is no fact of its table.
-    part: Option<Part<'a>>,
+    pub part: Option<Part<'a>>,
     has_asked: AtomicBool,
 }
 
 /// The files of a table that have blocks of some bundles.
 #[derive(Clone, Copy)]
-struct Part<'a> {
-    pin: &'a TablePin,
-    bundles: &'a BundleSet,
+pub struct Part<'a> {
+    pub pin: &'a TablePin,
+    pub bundles: &'a BundleSet,
     /// To those of another version. A column has one index, so they are indexed as one table.
-    adds_files: bool,
+    pub adds_files: bool,
 }
 
 impl Drop for Desk<'_> {
@@ -127,58 +56,100 @@ impl Drop for Desk<'_> {
 }
 
 impl<'a> Desk<'a> {
-    fn new<'p>(
+    pub fn of_user<'p>(
         shared: &'a Shared,
         user: &UserName,
         pins: impl IntoIterator<Item = &'p TablePin>,
     ) -> Self {
-        let (tables, names) = pins.into_iter().map(|it| (it.id, it.name.clone())).unique().unzip();
-        let check = Arc::new((user.clone(), HashCheck { tables: names }));
+        let desk = Self::new(shared, Asker::User(user.clone()), user.clone(), pins);
         let mut under_way = shared.hash_checks.under_way.lock();
         under_way.retain(|it| it.strong_count() > 0);
-        under_way.push(Arc::downgrade(&check));
-        Self { shared, check, tables, part: None, has_asked: AtomicBool::new(false) }
+        under_way.push(Arc::downgrade(&desk.check));
+        desk
+    }
+
+    pub fn of_upkeep(shared: &'a Shared, pins: &[TablePin]) -> Self {
+        Self::new(shared, Asker::Upkeep, "catalog".parse().expect("it is a valid name"), pins)
+    }
+
+    /// Listings are read on the credit of `user`.
+    fn new<'p>(
+        shared: &'a Shared,
+        asker: Asker,
+        user: UserName,
+        pins: impl IntoIterator<Item = &'p TablePin>,
+    ) -> Self {
+        let (tables, names) = pins.into_iter().map(|it| (it.id, it.name.clone())).unique().unzip();
+        let check = Arc::new((user, HashCheck { tables: names }));
+        Self { shared, asker, check, tables, part: None, has_asked: AtomicBool::new(false) }
     }
 
     /// Each try takes its columns' turns anew, so that a lost file holds up no other check.
-    async fn repeats(&self, pinned: &[(HashColumn, &TablePin)]) -> Result<Repeats> {
+    pub async fn repeats(&self, pinned: &[(HashColumn, &TablePin)]) -> Result<Repeats> {
+        if pinned.is_empty() {
+            return Ok(Repeats::default());
+        }
+        if self.asker != Asker::Upkeep && self.part.is_none() {
+            self.shared.hash_checks.upkeep.note_question(pinned);
+        }
         through_outages(|| self.try_repeats(pinned)).await
     }
 
     async fn try_repeats(&self, pinned: &[(HashColumn, &TablePin)]) -> Result<Repeats> {
         let (columns, versions): (Vec<_>, Vec<_>) =
             pinned.iter().map(|(column, pin)| (column.clone(), pin.version)).unzip();
-        if columns.is_empty() {
-            return Ok(Repeats::default());
+        let answers = |fact: &HashFact| self.part.is_none() && fact.versions == versions;
+        if let Some(fact) = self.fact(&columns).await?.filter(answers) {
+            return Ok(fact.repeats);
         }
-        let recorded = || {
-            let (columns, versions) = (columns.clone(), versions.clone());
-            stored::read(&self.shared.state, move |records| {
-                Ok(hash_keys::fact(records, &columns)?.filter(|fact| fact.versions == versions))
-            })
+        let _turns = self.turns(&columns).await?;
+        let earlier = match self.fact(&columns).await? {
+            Some(fact) if answers(&fact) => return Ok(fact.repeats),
+            earlier => earlier,
         };
-        if self.part.is_none()
-            && let Some(fact) = recorded().await?
-        {
-            return Ok(fact.repeats);
+        let fact = rebundle_hashes::compare_columns(self, pinned, earlier.as_ref()).await?;
+        let repeats = fact.repeats.clone();
+        if self.part.is_none() {
+            self.record(HashRecord::Fact(columns, fact)).await?;
         }
-        // The columns are sorted, so no two checks can wait for each other.
-        let mut turns = Vec::new();
-        for column in &columns {
-            turns.push(self.shared.hash_checks.columns.take(column).await);
-        }
-        if self.part.is_none()
-            && let Some(fact) = recorded().await?
-        {
-            return Ok(fact.repeats);
-        }
-        let repeats = rebundle_hashes::compare_columns(self, pinned).await?;
-        if self.part.is_some() {
-            return Ok(repeats);
-        }
-        let fact = HashFact { versions, repeats: repeats.clone() };
-        self.record(HashRecord::Fact(columns, fact)).await?;
         Ok(repeats)
+    }
+
+    /// The last one, of whichever versions.
+    pub async fn fact(&self, columns: &[HashColumn]) -> Result<Option<HashFact>> {
+        let columns = columns.to_vec();
+        stored::read(&self.shared.state, move |it| hash_keys::fact(it, &columns)).await
+    }
+
+    /// The columns are sorted, so no two checks can wait for each other.
+    async fn turns(&self, columns: &[HashColumn]) -> Result<Vec<Turn>> {
+        let take = async {
+            let mut turns = Vec::new();
+            for column in columns {
+                turns.push(self.shared.hash_checks.columns.take(column).await);
+            }
+            turns
+        };
+        // Upkeep keeps its turn while there is no worker, and a user is to be told of that.
+        tokio::select! {
+            biased;
+            turns = take => Ok(turns),
+            Err(problem) = self.admit() => Err(problem),
+        }
+    }
+
+    async fn admit(&self) -> Result<()> {
+        match self.has_asked.load(Ordering::Relaxed) {
+            true => Ok(()),
+            false => self.shared.inspector.admit(&self.asker).await,
+        }
+    }
+
+    /// Only its last step takes the column's turn, so no submit waits for it.
+    pub async fn merge(&self, column: &HashColumn, pin: &TablePin) -> Result<()> {
+        let Some(merged) = Merged::write(self, column, pin).await? else { return Ok(()) };
+        let _turn = self.shared.hash_checks.columns.take(column).await;
+        merged.adopt(self, column).await
     }
 
     async fn listed(&self, source: &TablePin) -> Result<Vec<SourceFile>> {
@@ -202,11 +173,8 @@ impl<'a> Desk<'a> {
 #[async_trait]
 impl rebundle_hashes::Desk for Desk<'_> {
     async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Facts> {
-        let asker = Asker::User(self.check.0.clone());
-        if self.has_asked.load(Ordering::Relaxed) {
-            return self.shared.inspector.send(None, asker, question).await;
-        }
-        let facts = self.shared.inspector.ask(asker, question).await?;
+        self.admit().await?;
+        let facts = self.shared.inspector.send(None, self.asker.clone(), question).await?;
         self.has_asked.store(true, Ordering::Relaxed);
         Ok(facts)
     }
@@ -239,12 +207,23 @@ impl rebundle_hashes::Desk for Desk<'_> {
         self.record(HashRecord::RemovePart(column.clone(), part.clone())).await
     }
 
+    async fn replace(
+        &self,
+        column: &HashColumn,
+        parts: &[IndexPart],
+        merged: &IndexPart,
+    ) -> Result<()> {
+        self.record(HashRecord::Merge(column.clone(), parts.to_vec(), merged.clone())).await
+    }
+
     async fn delete(&self, segments: &[Segment]) -> Result<()> {
         self.shared.bucket.delete(segments.iter().map(|it| it.key.as_str().into()).collect()).await
     }
 }
 
-async fn through_outages<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
+pub async fn through_outages<T, F: Future<Output = Result<T>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T> {
     let began = tokio::time::Instant::now();
     loop {
         match attempt().await {
