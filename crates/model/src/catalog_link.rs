@@ -3,6 +3,8 @@
 //! Any message may be lost, late or doubled, so every call is idempotent and every answer names
 //! its subject.
 
+mod packed;
+
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
@@ -308,6 +310,7 @@ impl RowCount {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DigestPage {
     /// Leaves out the bundles that are absent or `empty`, or whose rows have no digest.
+    #[serde(with = "packed")]
     pub bundles: Vec<(BundleId, HeldRows)>,
     /// Those that hold [`HeldRows::NONE`].
     pub empty: BundleSet,

@@ -33,8 +33,10 @@ const BURST_GATHERS_FOR: Duration = Duration::from_millis(90);
 /// Until one is opened they may be a script's dry runs, and each of those would wait.
 const DESCRIBES_GATHER_FOR: Duration = Duration::from_millis(15);
 const DESCRIBE_DEADLINE: Duration = Duration::from_secs(60);
-/// A page is about half a megabyte.
-const MAX_PAGES_PER_REQUEST: usize = 16;
+/// The catalog reads these side by side, beside its loop. A reply holds about 16 full ones.
+const MAX_PAGES_PER_REQUEST: usize = 64;
+/// Each is read in the catalog's loop.
+const MAX_RECHECKS_PER_REQUEST: usize = 16;
 /// Each may count the rows of every bundle of its run.
 const MAX_RELEASES_PER_REQUEST: usize = 16;
 /// Every request is remembered while this many more are sent, every second one for twice as long,
@@ -242,15 +244,17 @@ impl Scheduler {
         });
         let share = (MAX_CALLS_PER_REQUEST - MAX_PAGES_PER_REQUEST) / 4;
         let mut bytes = 0;
-        let (subjects, calls): (Vec<_>, _) =
-            (others.into_iter().chain(closes.take(share)).chain(opens.take(share)))
-                .chain(describes.take(share).chain(releases.take(MAX_RELEASES_PER_REQUEST)))
-                .chain(pages.chain(rechecks).take(MAX_PAGES_PER_REQUEST))
-                .take_while_inclusive(|(_, call)| {
-                    bytes += size::bytes(call);
-                    bytes < CONTROL_BYTES
-                })
-                .unzip();
+        let (subjects, calls): (Vec<_>, _) = (others
+            .into_iter()
+            .chain(closes.take(share))
+            .chain(opens.take(share)))
+        .chain(describes.take(share).chain(releases.take(MAX_RELEASES_PER_REQUEST)))
+        .chain(pages.chain(rechecks.take(MAX_RECHECKS_PER_REQUEST)).take(MAX_PAGES_PER_REQUEST))
+        .take_while_inclusive(|(_, call)| {
+            bytes += size::bytes(call);
+            bytes < CONTROL_BYTES
+        })
+        .unzip();
 
         let control = &mut self.catalog.control;
         let is_repeated = |id: &RequestId| control.sent.get(id).is_some_and(|it| it.1 == subjects);
