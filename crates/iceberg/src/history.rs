@@ -182,7 +182,9 @@ impl Writer<'_> {
         at: UnixMillis,
         base: Option<&Snapshot>,
     ) -> Result<Snapshot> {
-        let updated = match base {
+        // To find what so many steps have changed takes longer than to write everything.
+        let is_near = |it: &&Snapshot| version.0 - it.sequence_number.0 < self.table.totals.bundles;
+        let updated = match base.filter(is_near) {
             Some(base) => self.update(base, version).await?,
             None => None,
         };

@@ -36,6 +36,17 @@ fn requests(cluster: &Cluster, method: &str, table: TableId, name: &str) -> &'st
     format!("{method} /{}/{}/{name}", cluster.identity.store.bucket, layout::metadata(table)).leak()
 }
 
+/// Gives `swaps` two bundles, each in a manifest of its own, and their metadata.
+async fn two_manifests(cluster: &mut Cluster) -> TableId {
+    let table = cluster.open("first", "swaps", 0..701).await;
+    for job in ["first.0.0", "first.700000.0"] {
+        let commit = cluster.stage(table, job, 1).await;
+        assert_eq!(cluster.commit(&[commit]).await, [crate::COMMITTED]);
+    }
+    cluster.client.table(&id("swaps")).await.unwrap();
+    table
+}
+
 async fn until(is_so: impl AsyncFn() -> bool) {
     let wait = async {
         while !is_so().await {
@@ -62,8 +73,7 @@ async fn a_late_manifest_is_raced_under_another_name() {
 async fn manifests_are_written_while_the_last_list_is_read_and_other_tables_go_on() {
     let (access, _running) = crate::stand_in().await;
     let (mut cluster, proxy) = behind_a_proxy(access).await;
-    let table = cluster.write("first", "swaps").await;
-    cluster.client.table(&id("swaps")).await.unwrap();
+    let table = two_manifests(&mut cluster).await;
     proxy.set(Condition::Stalls(requests(&cluster, "GET", table, "1-list-"), 1));
     cluster.write("second", "swaps").await;
     until(async || cluster.objects(table).await.iter().any(|it| it.contains("/2-m0-"))).await;
@@ -78,14 +88,11 @@ async fn manifests_are_written_while_the_last_list_is_read_and_other_tables_go_o
 async fn a_generation_whose_last_list_is_lost_has_the_unchanged_bundles_too() {
     let (access, _running) = crate::stand_in().await;
     let mut cluster = Cluster::start(access).await;
-    let table = cluster.write("first", "swaps").await;
-    cluster.client.table(&id("swaps")).await.unwrap();
+    let table = two_manifests(&mut cluster).await;
     let list = cluster.objects(table).await.into_iter().find(|it| it.contains("-list-")).unwrap();
     cluster.bucket.delete(&format!("{}/{list}", layout::table(table)).into()).await.unwrap();
 
-    cluster.open("second", "swaps", 700..701).await;
-    let commit = cluster.stage(table, "second.700000.0", 1).await;
-    assert_eq!(cluster.commit(&[commit]).await, [crate::COMMITTED]);
+    cluster.write("second", "swaps").await;
     let url = cluster.client.table(&id("swaps")).await.unwrap().iceberg.unwrap().metadata_location;
     let key = url.unwrap().splitn(4, '/').nth(3).unwrap().into();
     let document = cluster.bucket.get(&key).await.unwrap().bytes().await.unwrap();
