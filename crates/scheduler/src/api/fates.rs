@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::http::HeaderMap;
+use axum::response::IntoResponse;
 use futures::future::join_all;
 use rebundle_model::api::refresh::{RefreshStatus, TableState};
 use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::api::undo::{Fate, FatesQuery, MAX_FATES, Undone};
 use rebundle_model::{Problem, RunId};
+use rebundle_node::ApiError;
 use rebundle_node::http::{ApiResult, Json, Path, Query};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::runs::is_unknown;
-use super::{App, Shared};
+use super::{App, Final, Shared};
 
 pub fn routes() -> OpenApiRouter<Arc<App>> {
     OpenApiRouter::new().routes(routes!(undone)).routes(routes!(fates_of_runs))
@@ -27,15 +29,15 @@ async fn undone(
     app: Shared,
     headers: HeaderMap,
     Path(run): Path<RunId>,
-) -> ApiResult<Option<Undone>> {
+) -> Result<impl IntoResponse, ApiError> {
+    let status = app.runs.status(&run).await.ok();
     // Clients call a run done only with this answer.
-    if let Ok(RunStatus { state: RunState::Done, ended_at: Some(at), .. }) =
-        app.runs.status(&run).await
-    {
+    if let Some(RunStatus { state: RunState::Done, ended_at: Some(at), .. }) = status {
         app.state.require_marked_as_of(at).await?;
     }
     let fate = fates(&app, std::slice::from_ref(&run), &headers).await?.remove(&run);
-    Ok(Json(fate.ok_or_else(|| Problem::unknown_run(&run))?.undone))
+    let undone = fate.ok_or_else(|| Problem::unknown_run(&run))?.undone;
+    Ok((status.as_ref().and_then(Final::of), Json(undone)))
 }
 
 /// Ask what has become of several runs

@@ -23,6 +23,7 @@ use axum::response::Response;
 use axum::routing::{any, get};
 use axum::{Extension, Json, Router};
 use rebundle_model::Problem;
+use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::api::users::WebSession;
 use rebundle_model::connection::Secret;
 use rebundle_node::http::Catalogs;
@@ -196,6 +197,17 @@ async fn only_users(
     Ok(next.run(request).await)
 }
 
+/// An extension of an answer that tells only of a run that is done. That is durable once it shows, and
+/// never changes, so the answer waits for no other run's writes.
+#[derive(Clone, Copy)]
+struct Final;
+
+impl Final {
+    fn of(status: &RunStatus) -> Option<Extension<Self>> {
+        (status.state == RunState::Done).then_some(Extension(Self))
+    }
+}
+
 /// Refusals wait too: "no such run" from a deposed scheduler is a stale read like any other.
 ///
 /// What a read or a submit reports held at some moment after its request came, if the term did and all
@@ -210,6 +222,7 @@ async fn only_while_active(
         matches!(*request.method(), Method::GET | Method::PUT).then(|| app.state.confirm());
     let response = next.run(request).await;
     match on_arrival.filter(|_| response.status().is_success()) {
+        Some(confirmed) if response.extensions().get::<Final>().is_some() => confirmed.await?,
         Some(confirmed) => tokio::try_join!(confirmed, app.state.flushed()).map(drop)?,
         None => app.state.confirm().await?,
     }

@@ -25,7 +25,7 @@ use tokio::time::timeout;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{App, Shared};
+use super::{App, Final, Shared};
 use crate::submit::respell;
 
 /// Leaves room for JSON's escapes around the largest function.
@@ -133,7 +133,8 @@ async fn status(
         app.runs.wait(&run, Duration::from_millis(query.wait_ms).min(LONGEST_WAIT)).await?;
     }
     if !query.bundles {
-        return Ok(Json(app.runs.status(&run).await?).into_response());
+        let status = app.runs.status(&run).await?;
+        return Ok((Final::of(&status), Json(status)).into_response());
     }
     let credit = credit_for_bundles(&app, &node, &caller, &run).await?;
     let mut status = app.runs.status_with_bundles(&run).await?;
