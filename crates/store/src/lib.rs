@@ -8,6 +8,7 @@ mod bucket;
 mod checksum;
 mod config;
 mod emulation;
+mod lanes;
 mod listing;
 mod multipart;
 mod object;

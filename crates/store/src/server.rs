@@ -10,7 +10,6 @@ use anyhow::{Context, ensure};
 use axum::extract::Request;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use http::header::SERVER;
 use http::{Method, StatusCode};
@@ -31,7 +30,7 @@ use crate::bucket::Bucket;
 use crate::emulation::Emulator;
 use crate::s3::Backend;
 use crate::sync::sync_dir;
-use crate::{Config, blocking};
+use crate::{Config, blocking, lanes};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -99,12 +98,8 @@ impl Server {
         let listener = (TcpListener::bind(config.listen).await)
             .with_context(|| format!("cannot listen on {}", config.listen))?;
         config.listen = listener.local_addr()?;
-        let listener = listener.tap_io(|socket| {
-            // It fails only on a socket that has closed already.
-            let _ = socket.set_nodelay(true);
-        });
-        let serving =
-            tokio::spawn(axum::serve(listener, routes(&config, backend, readers)).into_future());
+        let routes = routes(&config, backend, readers);
+        let serving = tokio::spawn(lanes::serve(listener, routes, config.private_bucket.clone()));
         Ok(Self { config, serving, _dir_lock: dir_lock })
     }
 

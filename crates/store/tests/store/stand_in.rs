@@ -79,3 +79,26 @@ async fn completing_an_upload_again_gives_the_same_answer() {
     let first = store.complete_multipart(&path, &id, parts.clone()).await.unwrap();
     assert_eq!(store.complete_multipart(&path, &id, parts).await.unwrap().e_tag, first.e_tag);
 }
+
+#[test]
+fn the_private_bucket_is_served_while_all_other_requests_wait() {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (dir, of_server, of_client) = (tempfile::tempdir().unwrap(), runtime(), runtime());
+    let server = of_server.block_on(Server::start(Config::generate(dir.path()))).unwrap();
+    let state = rebundle_s3::connect(&server.private_access().unwrap()).unwrap();
+    let write = |key: &'static str| {
+        let put = async {
+            let path = Path::from(key);
+            tokio::time::timeout(Duration::from_mins(1), state.put(&path, key.into())).await
+        };
+        of_client.block_on(put).expect("the store does not answer").unwrap();
+    };
+    let (connected, is_connected) = tokio::sync::oneshot::channel::<()>();
+    std::thread::scope(|scope| {
+        scope.spawn(|| of_server.block_on(is_connected));
+        write("first");
+        drop(connected);
+    });
+    // Nothing drives the server's own runtime now.
+    write("second");
+}
