@@ -22,7 +22,9 @@ struct Timing {
 
 /// The catalog needs 173 s for it. The store needs 143 s at the higher rate, and 179 at the lower.
 pub fn print() {
-    for (gigabytes, queue_ms) in [(17.5, 300.0), (17.5, 1500.0), (14.0, 1500.0)] {
+    for (gigabytes, queue_ms, gap_ms) in
+        [(17.5, 300.0, 0), (17.5, 1500.0, 0), (17.5, 1500.0, 500), (14.0, 1500.0, 0)]
+    {
         let store_bytes_per_second = gigabytes * 1e9;
         let job = MainJob {
             workers: 50,
@@ -30,9 +32,13 @@ pub fn print() {
             hot_every: 656,
             store_bytes_per_second,
             queue_ms,
+            gap_ms,
             seed: 1,
         };
-        println!("the main job at {gigabytes} GB/s and {queue_ms} ms: {:.1?}", time(job));
+        println!(
+            "the main job, {gigabytes} GB/s, queues of {queue_ms} ms, starts {gap_ms} ms apart: {:.1?}",
+            time(job)
+        );
     }
 }
 

@@ -12,6 +12,7 @@ use itertools::Itertools;
 use rebundle_model::{RunId, TableName, TaskId, Tick};
 
 use super::fleet::Task;
+use super::scan::MANY_BUNDLES;
 use super::sources::Inputs;
 use crate::run::Run;
 use crate::{Rare, Scheduler};
@@ -22,6 +23,10 @@ const EXPECTED_FOR: Duration = Duration::from_secs(1);
 const BURST_GAP: Duration = Duration::from_millis(200);
 /// An older scan loses little of its whole to a task for each slot.
 const YOUNG_FOR: Duration = Duration::from_secs(3);
+/// Runs of many bundles take seconds to start, so those of one burst join this far apart...
+const LONG_BURST_GAP: Duration = Duration::from_secs(3);
+/// ...and are reckoned with until one bundle in so many is begun.
+const YOUNG_PART: u64 = 4;
 /// The shares of a scan's bytes between which it waits for a burst. To read less would only leave
 /// slots idle. With more begun, there is too little left to save.
 const WAITS_BETWEEN: Range<f64> = 0.22..0.5;
@@ -104,6 +109,16 @@ impl Scheduler {
                 && (joins.latest.is_some_and(|latest| now - latest < BURST_GAP)
                     || self.is_sought(run))
         })
+    }
+
+    /// Whether more runs may join its scan of many bundles within seconds.
+    pub(super) fn is_gathering(&self, run: &Run) -> bool {
+        let Some(joins) = self.scans.joins(run) else { return false };
+        let latest = joins.latest.or(self.arrivals.overlap().then_some(joins.first));
+        let total = run.counts.total;
+        total >= MANY_BUNDLES
+            && latest.is_some_and(|latest| self.now.tick - latest < LONG_BURST_GAP)
+            && total.saturating_sub(self.scans.needed_by(run)) < total / YOUNG_PART
     }
 
     /// Whether a submit that is on its way reads any of this run's sources.

@@ -61,7 +61,9 @@ impl Scheduler {
 
     /// Likewise, but of a bundle that is at home on that worker, if one is about as good.
     pub(super) fn next_piece_on(&self, lead: &Run, worker: Option<WorkerId>) -> Option<Assignment> {
-        let cheapest = self.expects_company(lead) || self.wants_light_bundle(lead);
+        let cheapest = self.expects_company(lead)
+            || self.wants_light_bundle(lead)
+            || self.puts_off_pieces(lead);
         let (bundle, readers) = self.scans.next_for(lead.seat?, cheapest)?;
         let bundle =
             worker.and_then(|it| self.bundle_at_home(lead, bundle, it, cheapest)).unwrap_or(bundle);

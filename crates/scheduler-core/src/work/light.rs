@@ -19,12 +19,14 @@ const JOBS_PER_MS: f64 = 1.5;
 const FEW_JOBS: u64 = 4000;
 /// While there is no backlog. The rest is for the costliest bundles, so that hot ones still start early.
 const GREATEST_PART: f64 = 0.5;
+/// Of the slots, however long the backlog. Hot pieces on all of them would outlast it.
+const MOST_FOR_COSTLY: f64 = 0.6;
 
 /// A scan's tasks, by the end of its order that they were taken from.
 #[derive(Default)]
 pub(super) struct Mix {
-    /// What is kept for light bundles.
-    pub part: f64,
+    /// What is kept for light bundles, if the scan has any.
+    pub part: Option<f64>,
     costly_tasks: u64,
     light_tasks: u64,
     light_bytes: u64,
@@ -54,12 +56,14 @@ impl Mix {
     /// Tasks beyond the `slots` only wait, so they make no room for more costly ones.
     pub fn wants_light(&self, slots: u64) -> bool {
         let all = (self.costly_tasks + self.light_tasks).min(slots);
-        self.part > 0.0 && self.costly_tasks as f64 > (1.0 - self.part) * all as f64
+        let most = |part: f64| ((1.0 - part) * all as f64).min(MOST_FOR_COSTLY * slots as f64);
+        self.part.is_some_and(|part| self.costly_tasks as f64 > most(part))
     }
 
     /// Whether a light bundle may start in a `window` that is full. Long tasks may keep it so for a while.
     pub fn has_room_kept(&self, window: f64, slots: u64) -> bool {
-        self.wants_light(slots) && (self.light_bytes as f64) < self.part * window
+        self.wants_light(slots)
+            && self.part.is_some_and(|part| (self.light_bytes as f64) < part * window)
     }
 }
 
@@ -75,7 +79,7 @@ impl Scheduler {
         let parts = scans.into_iter().map(|(scan, runs)| {
             let lead = runs.into_iter().max_by_key(|run| self.scans.needed_by(run));
             let rate = lead.and_then(|lead| self.rate_of_lightest(lead));
-            (scan, if rate.is_some_and(|it| it > JOBS_PER_MS) { part } else { 0.0 })
+            (scan, rate.is_some_and(|it| it > JOBS_PER_MS).then_some(part))
         });
         for (scan, part) in parts.collect_vec() {
             self.fleet.budget.mix_mut(scan).part = part;

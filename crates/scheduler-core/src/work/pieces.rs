@@ -39,6 +39,18 @@ impl Run {
 }
 
 impl Scheduler {
+    /// Whether a hot bundle is next, and should wait for more runs. Each that joined would have all of its
+    /// pieces cut, and read what they had done again.
+    pub(super) fn puts_off_pieces(&self, lead: &Run) -> bool {
+        let seat = lead.seat.filter(|_| self.is_gathering(lead));
+        let next = seat.and_then(|seat| self.scans.next_for(seat, false));
+        next.is_some_and(|(bundle, readers)| {
+            let runs = readers.map(|id| &self.runs[id]);
+            let cut = runs.filter(|run| run.takes_pieces(bundle, true)).collect_vec();
+            self.pieces_for(&cut, bundle) > 1
+        })
+    }
+
     /// Keeps the runs that need a hot bundle whole apart from those that would have it in pieces.
     pub(super) fn part_on_hot_bundle(&self, lead: &Run, riders: &mut Vec<&Run>, bundle: BundleId) {
         let is_cut = |run: &Run| run.takes_pieces(bundle, true);

@@ -50,7 +50,7 @@ pub(super) const LIGHT: u64 = 1 << 20;
 const HOT: u64 = 8;
 
 /// With this many bundles, a scan ends on its lightest whatever the order of the others.
-const MANY_BUNDLES: u64 = 8192;
+pub(super) const MANY_BUNDLES: u64 = 8192;
 
 /// Bundles of like cost go in block order, so that the commits of one request share both roles' pages.
 /// In a scan of `bundles` that are many, all within a power of two are alike.

@@ -49,6 +49,20 @@ fn a_hot_bundle_goes_first_in_pieces_that_all_runs_share_and_the_others_stay_who
 }
 
 #[test]
+fn pieces_wait_for_large_runs_that_were_submitted_together_and_start_seconds_apart() {
+    let mut rows = vec![50_000; 9000];
+    rows[HOT as usize] = 2_100_000;
+    let mut world = World::new(Config::default(), 8, 16, rows);
+    for submit in ["a", "b", "c"].map(|run| world.prepare(&Ask::new(run))) {
+        world.call(submit);
+        world.pass(2000);
+    }
+    world.pass(3000);
+    let sharers = hot_tasks(&world).iter().map(|task| task.jobs.len()).collect_vec();
+    assert_eq!(sharers, [3; PIECES]);
+}
+
+#[test]
 fn a_small_run_of_only_a_hot_bundle_has_it_in_pieces() {
     let mut world = world(Config::default());
     run(&mut world, &[Ask::new("a").split(Splitting::Blocks).only(HOT..HOT + 1)]);
@@ -122,6 +136,7 @@ fn pieces_that_could_fill_every_slot_or_the_window_do_not_starve_the_catalog() {
             hot_every: 150,
             store_bytes_per_second: 10e9,
             queue_ms,
+            gap_ms: 0,
             seed: 1,
         };
         let mut world = job.start();
@@ -143,13 +158,13 @@ fn a_small_run_gets_slots_and_room_while_pieces_fill_both() {
     world.workers.iter_mut().for_each(|worker| worker.slowdown = 10.0);
     world.functions.streams = true;
     world.functions.store_delay_ms = Box::new(|_| Some(2000));
-    world.submit(Ask::new("large"));
+    world.submit(Ask::new("large").only(64..300));
     world.pass(3000);
     assert!(world.leases.iter().all(|(_, task)| (100..140).contains(&task.bundle.0)));
     assert!(world.scheduler.store_window_bytes().is_some());
-    world.submit(Ask::new("small").by("bo").only(0..20));
+    world.submit(Ask::new("small").by("bo").only(0..64));
     let ms = world.finish("small");
-    assert!(ms < 3000, "{ms} ms");
+    assert!(ms < 5000, "{ms} ms");
 }
 
 #[test]

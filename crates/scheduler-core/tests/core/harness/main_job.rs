@@ -28,6 +28,8 @@ pub struct MainJob {
     pub store_bytes_per_second: f64,
     /// How long a transfer waits while the store has twice the tasks that it can serve.
     pub queue_ms: f64,
+    /// Between the starts of two runs.
+    pub gap_ms: u64,
     pub seed: u64,
 }
 
@@ -61,7 +63,10 @@ impl MainJob {
         self.share_the_store(&mut world);
         let ask = |run: String| Ask::new(&run).split(Splitting::Blocks);
         let submits = Vec::from_iter(dozen_names().map(|run| world.prepare(&ask(run))));
-        submits.into_iter().for_each(|submit| _ = world.call(submit));
+        for submit in submits {
+            world.call(submit);
+            (0..self.gap_ms / STEP_MS).for_each(|_| self.step(&mut world));
+        }
         world.until(|world| dozen_names().all(|run| world.find(&run).is_some()));
         world
     }
