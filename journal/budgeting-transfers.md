@@ -136,5 +136,5 @@ The same commands on optimised builds with [raced uploads](racing-uploads.md), o
 - *Its worst wait.* A run starts on every slot before any delay is known, and that queue takes 10 to 40 s to drain. A slow start would end it, and cost every run on a sound store its first seconds.
   Beside one slow backend, three quarters of the bundles were leased within 5 s, and its queue reached 10 s. A mean over sixteen backends hardly shows that.
 - *The second dozen* fetched two fifths of its bytes in its first 3 s. [The light bundles that open a scan](source-cache.md#where-a-bundle-goes) had no home, which is mended. The rest were backups, and the splits of the last bundles.
-- *A large bundle behind slow connections* is not split, though that would gain: one slot worked alone for 14 s of 35.
+- *A large bundle behind slow connections* is not split, though that would gain: one slot worked alone for 14 s of 35. A hot one is now [leased in pieces](hot-bundles.md).
 - Inspections are outside the budget.
