@@ -113,7 +113,7 @@ impl Pace {
 
     /// Whether what was seen ahead of a commit would be old by its swap.
     pub(super) fn is_slow(&self) -> bool {
-        self.turn.max(self.gap.unwrap_or_default()) >= SLOW_TURN
+        self.turn.max(self.turn_spacing().max(self.gap).unwrap_or_default()) >= SLOW_TURN
     }
 
     pub fn full_batches_at_once(&self) -> usize {

@@ -66,6 +66,18 @@ fn a_paused_catalog_that_refuses_what_has_piled_up_is_soon_at_its_limit_again() 
 }
 
 #[test]
+fn a_catalog_whose_turns_are_far_apart_looks_for_itself_though_its_queue_is_short() {
+    let mut job = Reruns::new(2100, 64, 8000);
+    job.world.lookup_ms = Box::new(|_, _| 700);
+    job.submit(Faults { requests_per_minute: Some(60), ..Faults::NONE });
+    job.world.pass(15_000);
+    job.take_traffic();
+    job.world.pass(15_000);
+    let traffic = job.take_traffic();
+    assert!(traffic.commits >= 14 * 500 && traffic.unseen == traffic.commits, "{traffic:?}");
+}
+
+#[test]
 fn a_limit_that_ends_is_forgotten() {
     let mut job = choked();
     job.world.catalog_write_ms = 200;
