@@ -37,6 +37,8 @@ Real processes were not timed. The figures include the wait for [all digests](bu
 Without a limit, the whole takes 1.3 to 11 s, and 0.4 to 3 s more, while the digests come and the line grows. Before, a third of a choked dozen's lookups were too old by their turn, and the catalog repeated them.
 Equal rows have more renewals now, as more of their readings are young enough for one.
 
+With a long tail of lookups, this line [could collapse](every-turn.md). It has been changed since.
+
 ## What is left
 
 A file that is lost in the 5 s before its commit leaves, or while that is on its way. For a kept file it is 2 s, and 7 s for damage that leaves its ETag. A job's first file is as old as its slowest look is long.
