@@ -62,6 +62,10 @@ def generate(fleet: Fleet, options: Options) -> None:
     chains.generate(fleet.cluster(), in_parts(fleet, options, GENERATORS))
 
 
+def tables(options: Options) -> list[str]:
+    return SET_TABLES if options.set else ["logs"]
+
+
 def import_tables(fleet: Fleet, options: Options) -> None:
     cluster, began = fleet.cluster(), time.monotonic()
 
@@ -71,11 +75,11 @@ def import_tables(fleet: Fleet, options: Options) -> None:
         print(f"{table} after {time.monotonic() - began:.1f} s", flush=True)
 
     with ThreadPoolExecutor(3) as threads:
-        list(threads.map(one, SET_TABLES if options.set else ["logs"]))
+        list(threads.map(one, tables(options)))
 
 
 def prepare(fleet: Fleet, options: Options) -> None:
-    """Until every function could start, and then until the workers have nothing left to inspect."""
+    """Until every function could start, and then until the imports have their filters."""
     cluster, began = fleet.cluster(), time.monotonic()
 
     def one(function: Path) -> None:
@@ -85,7 +89,10 @@ def prepare(fleet: Fleet, options: Options) -> None:
 
     with ThreadPoolExecutor(len(options.functions)) as threads:
         list(threads.map(one, options.functions))
-    until(lambda: b"\nrebundle_catalog_inspections 0\n" in cluster.get("catalog", "/metrics"))
+    filtered = [it for it in tables(options) if it != "blocks"]
+    lines = [f'filtered_version{{table="{options.namespace}.{it}"}} 1' for it in filtered]
+    wanted = {f"rebundle_catalog_{it}" for it in [*lines, "inspections 0"]}
+    until(lambda: wanted <= set(cluster.get("catalog", "/metrics").decode().splitlines()))
 
 
 def run_with_bug(fleet: Fleet, options: Options) -> None:
