@@ -122,6 +122,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
     };
     begin_era(&shared).await.map_err(|error| state.explain(error))?;
     tokio::spawn(upgrade::finish(shared.clone()));
+    tokio::spawn(hash_keys::keep_current(shared.clone()));
     if node.settings().catalog.filters {
         tokio::spawn(filters::keep_current(shared.clone()));
     }

@@ -9,12 +9,17 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::DryRun;
 use rebundle_model::plan::Splitting;
-use rebundle_testkit::{Condition, Deployment, Layout, Link, Shell, write_parquet};
+use rebundle_testkit::{Condition, Deployment, Layout, Link, Shell, eventually, write_parquet};
 
 const JOIN: &str = "select l.block_number, t.n from logs l join txs t on l.tx_hash = t.tx_hash";
 
 /// It has `logs` and `txs`, of two bundles each.
 fn deployment() -> Deployment {
+    with_rows_a_block(1)
+}
+
+/// So many has `logs`, all of the block's one transaction.
+fn with_rows_a_block(rows: usize) -> Deployment {
     let layout = Layout {
         schedulers: 1,
         catalogs: 1,
@@ -24,9 +29,9 @@ fn deployment() -> Deployment {
         store: None,
     };
     let cluster = Deployment::start(Shell::default(), layout, |_| {});
-    for table in ["logs", "txs"] {
-        (0..2).for_each(|bundle| write(&cluster, table, bundle, |block| block));
-        cluster.ok(&format!("import {table} {table}"));
+    for (table, rows) in [("logs", rows), ("txs", 1)] {
+        (0..2).for_each(|bundle| write_rows(&cluster, table, bundle, rows, |block| block));
+        cluster.ok(&format!("import {table} {table} --allow-duplicates"));
     }
     cluster.write("join.sql", JOIN);
     cluster
@@ -34,11 +39,22 @@ fn deployment() -> Deployment {
 
 /// One row for each block, with the hash of the block that `hash_of` gives.
 fn write(cluster: &Deployment, table: &str, bundle: i64, hash_of: impl Fn(i64) -> i64) {
+    write_rows(cluster, table, bundle, 1, hash_of);
+}
+
+fn write_rows(
+    cluster: &Deployment,
+    table: &str,
+    bundle: i64,
+    rows_a_block: usize,
+    hash_of: impl Fn(i64) -> i64,
+) {
     let blocks = bundle * 1000..(bundle + 1) * 1000;
+    let rows = blocks.clone().flat_map(|block| std::iter::repeat_n(block, rows_a_block));
     let hashes =
-        blocks.clone().map(|block| [[0xff; 8], hash_of(block).to_be_bytes()].concat().repeat(2));
+        rows.clone().map(|block| [[0xff; 8], hash_of(block).to_be_bytes()].concat().repeat(2));
     let hashes: ArrayRef = Arc::new(BinaryArray::from_iter_values(hashes));
-    let numbers: ArrayRef = Arc::new(Int64Array::from_iter_values(blocks.clone()));
+    let numbers: ArrayRef = Arc::new(Int64Array::from_iter_values(rows));
     let columns = [("block_number", numbers.clone()), ("n", numbers), ("tx_hash", hashes)];
     let name = format!("{table}/{}_to_{}.parquet", blocks.start, blocks.end - 1);
     write_parquet(&cluster.path(name), &RecordBatch::try_from_iter(columns).unwrap());
@@ -135,4 +151,53 @@ fn a_lost_or_changed_segment_is_made_again() {
     cluster.ok("import logs logs");
     let refused = cluster.run("run join.sql --into out --blocks 0:1000").exits(2);
     refused.says("is in blocks 0:1000 and in 2000:3000");
+}
+
+fn until_upkeeps(cluster: &Deployment, count: u32) {
+    eventually("hashes are checked in the background", || {
+        let metrics = cluster.metrics(cluster.active(Role::Catalog)).unwrap_or_default();
+        metrics.contains(&format!("hash_upkeeps_total {count}\n")).then_some(()).ok_or(metrics)
+    });
+}
+
+#[test]
+fn large_imports_have_their_verdict_before_a_submit_and_again_after_an_append() {
+    let cluster = with_rows_a_block(600);
+    let without_a_worker = |upkeeps| {
+        until_upkeeps(&cluster, upkeeps);
+        cluster.node("worker-1").kill();
+        let dry_run: DryRun = cluster.json("run join.sql --into out --blocks 0:1000 --dry-run");
+        cluster.node("worker-1").start();
+        dry_run.splitting
+    };
+    assert_eq!(without_a_worker(1), Splitting::Blocks);
+    write(&cluster, "txs", 2, |block| block.min(2998));
+    cluster.ok("import txs txs");
+    assert_eq!(without_a_worker(2), Splitting::Never);
+
+    write(&cluster, "logs", 2, |block| if block == 2500 { 7 } else { block });
+    cluster.ok("import logs logs --allow-duplicates");
+    until_upkeeps(&cluster, 3);
+    let refused = cluster.run("run join.sql --into out --blocks 0:1000").exits(2);
+    refused.says("is in blocks 0:1000 and in 2000:3000");
+}
+
+#[test]
+fn a_submit_that_waits_behind_upkeep_is_told_that_there_is_no_worker() {
+    let cluster = with_rows_a_block(600);
+    assert_eq!(class(&cluster), Splitting::Blocks);
+    let refusal = Condition::Refuses(("PUT", "/hashes/"), ("503 Slow Down", "SlowDown"));
+    cluster.spoil(refusal, |link| link.to == "store");
+    write(&cluster, "txs", 2, |block| block);
+    cluster.ok("import txs txs");
+    eventually("upkeep is under way", || {
+        let spoiled = cluster.links.iter().map(|link| link.proxy.spoiled()).sum::<u64>();
+        (spoiled > 0).then_some(()).ok_or(spoiled)
+    });
+    cluster.node("worker-1").kill();
+    let dry_run = cluster.spawn("run join.sql --into out --blocks 0:1000 --dry-run");
+    dry_run.until_it_says("Waiting for a worker to check the files: none is connected");
+    cluster.spoil(Condition::Healthy, |_| true);
+    cluster.node("worker-1").start();
+    dry_run.finish().exits(0);
 }
