@@ -39,12 +39,33 @@ The data bucket is no witness while it is full or down, if it goes back too, or 
 | Option | Verdict |
 |---|---|
 | Confirm nothing until it is marked | A full bucket stops the `drop` that would free it, and the revocation of a leaked token |
-| Mark by deleting objects that were stored in advance | Works only while it is full, and only until they run out. Not built |
+| Mark by deleting objects that were stored in advance | Works only while it is full, and only until they run out. Built [for takeovers alone](#a-full-data-bucket) |
 | A third bucket | More to set up, and it is probably restored with the others |
 | **Notes on each node's own disk** | Chosen. They can only halt a node or end a token, so their loss harms nothing |
 
 A note has the term, its count of changes, and the names in `revoked/` and `anchor/tokens/`. It is synced before the
 answer whenever the data bucket has not taken the mark, and otherwise once a second, so that commits wait for no disk.
+
+## A full data bucket
+
+A catalog must take over a full bucket and delete files there, or nobody could free it. But it can write no knock and no fence, so a copy of the state did the same beside its original.
+
+| Option | Verdict |
+|---|---|
+| Collect only when an operator runs `gc` | Built first. A `gc` that reached the copy still deleted live files |
+| Compare the state store's address | A guess: it stops a moved cluster, and two machines can both have `localhost:9000` |
+| Delete only what was garbage in the last marked state | Safe, but `drop` could then free nothing |
+| Keep a ballast file, and delete it to make room | A quota can be overshot by more, and workers take the room first |
+| Delete the next of some numbered objects | A delete does not say who was first, so two equal copies both win |
+| **Delete two of 48 objects at random, after recording which** | Chosen |
+
+A state that lacks the record of a missing object halts. Each claim lists the folder after its deletes, so of two that race at least one sees the other.
+Two equal copies can only be told apart by chance: they both win if they claim within one round trip and pick the same pair, which is one in 1,128 at first and one in 153 at the end.
+
+A claim follows a knock, which is the deletion of the next of 16 other objects, and an active catalog answers with its own claim. The first wait of 3 s let the copy win, since the
+original's record waited 5 s for its mark. It is now 9 s. The reserve is refilled once a mark stands for the claims. A catalog that finds none serves, and deletes nothing.
+
+It costs 64 empty objects, two listings at a takeover, and a third HEAD each second.
 
 ## Whose notes count
 

@@ -6,11 +6,9 @@ Found by an independent test of backups.
 
 **Cause.** A catalog shows that it is the only one by a write to the data bucket. On a full bucket it starts without that, so that the operator can make room, and it collected as any other.
 
-**Fix.** Until that write has succeeded, it collects only when an operator runs `gc`.
+**Fix.** It first [claims the bucket by deleting](../restores.md#a-full-data-bucket) empty objects that were stored in advance. A copy lacks the original's claims, and halts. A catalog that cannot claim deletes nothing, whoever asks.
+A first fix stopped only the passes that nobody had asked for, and a `gc` that reached the copy still deleted those files.
 
-**Still open.** A `gc` that is sent to the copy deletes those files. Comparing the state store's address would stop that, but would also keep a moved cluster, or one whose ports have changed, from ever making room.
-A knock by deleting one of a stock of empty objects would be a proof while the stock lasts. It was not built.
+**Tests.** `a_copy_does_not_start_beside_its_original_on_a_full_data_bucket`, the four beside it in `anchors`, and `a_catalog_that_takes_over_a_full_data_bucket_collects_only_with_a_claim_or_once_there_is_room`.
 
-**Test.** `a_catalog_that_takes_over_a_full_data_bucket_collects_only_when_asked_or_once_there_is_room`.
-
-**Cost.** After a restart on a full bucket, room is no longer made by itself.
+**Cost.** A takeover of a full bucket takes 9 s longer. After 16 of them, or an upgrade on a full bucket, `gc` is refused until the bucket takes a write.

@@ -11,9 +11,4 @@ marks. It makes none of its own, and so confirms only what frees the bucket, unt
 
 **Test:** `nodes_take_over_a_full_data_bucket_to_free_it_and_confirm_nothing_else`.
 
-**Cost:** While the bucket is full, a copy of the state that lacks no marked change can start beside the original.
-
-**Open:** `a_state_that_was_moved_takes_over_a_full_data_bucket` and
-`known_issue_a_copy_does_not_start_beside_its_original_on_a_full_data_bucket` give the new node the same settings and the same bytes in
-both buckets. Only the data bucket is shared, and it takes no write. A knock could delete one of some objects that were stored in
-advance, but each restart would use one up. That would narrow it, and was not built.
+**Cost:** A copy of the state could then start beside the original, which was [fixed later](copy-on-a-full-bucket-deletes-live-files.md).

@@ -15,7 +15,7 @@ use rebundle_catalog_core::Result;
 use rebundle_model::Problem;
 use rebundle_model::api::tables::Upload;
 use rebundle_model::connection::StoreAccess;
-use rebundle_node::Node;
+use rebundle_node::{Node, State};
 
 /// Long enough to upload a large folder over a slow line.
 const UPLOAD_URL_LIFE: Duration = Duration::from_secs(24 * 3600);
@@ -24,12 +24,14 @@ pub struct Bucket {
     pub name: String,
     pub store: AmazonS3,
     access: StoreAccess,
+    /// None until the catalog has taken over.
+    state: Option<State>,
 }
 
 impl Bucket {
-    pub fn new(node: &Node) -> Self {
+    pub fn new(node: &Node, state: Option<State>) -> Self {
         let access = node.settings().store.clone();
-        Self { name: access.bucket.clone(), store: node.store().clone(), access }
+        Self { name: access.bucket.clone(), store: node.store().clone(), access, state }
     }
 
     pub async fn has(&self, key: &str) -> Result<bool> {
@@ -72,6 +74,9 @@ impl Bucket {
     }
 
     pub async fn delete(&self, paths: Vec<Path>) -> Result<()> {
+        if let Some(state) = self.state.as_ref().filter(|_| !paths.is_empty()) {
+            state.require_right_to_delete()?;
+        }
         let mut deleted = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
         while let Some(outcome) = deleted.next().await {
             unless_gone(outcome)?;

@@ -74,18 +74,15 @@ impl Collector {
     async fn pass_every(&self, interval: Duration) -> ! {
         loop {
             tokio::time::sleep(interval).await;
-            // What a copy has no use for, its original may serve.
-            if self.shared.state.may_be_a_copy() {
-                tracing::warn!(
-                    "the data bucket has been full since this catalog started, so only `rebundle gc` collects"
-                );
-            } else if let Err(problem) = self.pass(Reach::Due).await {
+            if let Err(problem) = self.pass(Reach::Due).await {
                 tracing::warn!(%problem, "collection failed, and will be tried again");
             }
         }
     }
 
     pub async fn pass(&self, reach: Reach) -> Result<Collected> {
+        // What a copy has no use for, its original may serve.
+        self.shared.state.require_right_to_delete()?;
         let _only_one = self.one_pass.lock().await;
         let mut collected = Collected::default();
         let outcome = self.collect(reach, &mut collected).await;

@@ -88,8 +88,8 @@ fn pass_iceberg_on(node: &Node) -> anyhow::Result<()> {
 /// Takes over when it can, and serves until the term ends. Needs a multi-threaded runtime.
 pub async fn serve(node: Node) -> anyhow::Result<()> {
     let metrics = Metrics::register(&node);
-    let bucket = Arc::new(Bucket::new(&node));
-    let state = upgrade::take_over(&node, &bucket).await?;
+    let state = upgrade::take_over(&node, &Arc::new(Bucket::new(&node, None))).await?;
+    let bucket = Arc::new(Bucket::new(&node, Some(state.clone())));
     let (store, retention) = (Arc::new(node.store().clone()), node.settings().catalog.retention);
     let warehouse = Warehouse::new(Confirmed(state.clone()), store, &bucket.name, retention);
     let inspector = Inspector::new(metrics.inspections.clone());

@@ -237,6 +237,7 @@ impl Node {
                 _ = term.over() => {}
                 Err(ended) = catch_up => term.end(ended),
                 Err(ended) = anchor.until_a_loss(&watched) => term.end(ended),
+                Err(ended) = anchor.keep_reserve(&watched) => term.end(ended),
             }
         });
         self.metrics(|registry| state.register_metrics(registry));

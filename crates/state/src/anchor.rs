@@ -10,7 +10,8 @@
 //! unmarked, and the last is marked as soon as it can be. Until then no other request is confirmed,
 //! and each change is counted in the node's [`Notes`]. At other times those follow within a second,
 //! in case both buckets go back together. A process that takes over a full bucket only looks at the
-//! marks, and makes none until it has fenced its predecessor and is named in the register.
+//! marks, and makes none until it has fenced its predecessor and is named in the register. A catalog
+//! deletes files meanwhile, so it first claims the bucket by the [reserve](super::reserve).
 //!
 //! A process that starts knocks, and the active one answers with a change. So a copy of a state that
 //! is in use lacks one by the time that its lease has run out, and the original goes on. The active
@@ -40,10 +41,12 @@ use crate::checks::{Bucket, json, unless_full};
 use crate::notes::Notes;
 use crate::register::{Reading, Register};
 use crate::remembered::{Reached, Remembered};
+use crate::reserve::{Claim, Reserve};
 use crate::writer::Batch;
 use crate::{Ended, State, Term};
 
 const RESTORES_KEY: &str = "anchor/restores";
+const BY_BUCKET: &str = "the data bucket";
 const BY_NOTES: &str = "a node, by its `notes_dir`,";
 /// Marks are deleted this many at a time.
 const MARKS_KEPT: u64 = 100;
@@ -51,7 +54,10 @@ const MARKS_KEPT: u64 = 100;
 const MARK_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a process that changes nothing takes to notice a fence or a knock. A standby waits
 /// longer for its lease.
-const WATCH_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const WATCH_EVERY: Duration = Duration::from_secs(1);
+/// How long an active process takes to answer a knock on a full bucket, where its change first waits for a mark.
+pub(crate) const ANSWER_TIME: Duration =
+    MARK_PATIENCE.saturating_add(WATCH_EVERY.saturating_mul(4));
 /// The number of a knock among the marks, which count from 1.
 const KNOCK: u64 = 0;
 
@@ -74,6 +80,14 @@ enum Taking {
     Look,
     /// Those writes, for a term that may have counted changes since.
     Rest,
+}
+
+/// How far a term has shown that no other state serves the data bucket.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Hold {
+    Register,
+    Reserve,
+    None,
 }
 
 pub struct Anchor<'a> {
@@ -101,17 +115,18 @@ impl Anchor<'_> {
             let whole = self.take_from_holder(state, Taking::Whole);
             match unless_full(&self.settings.store, whole).await {
                 Some(taken) => taken,
-                None => self.take_from_holder(state, Taking::Look).await,
+                None => self.take_while_full(state).await,
             }
         };
         let claimed = tokio::select! {
             claimed = take => claimed,
             ended = term.over() => Err(ended),
         };
-        let (restores, is_holder) = claimed.inspect_err(|ended| term.end(ended.clone()))?;
+        let (restores, hold) = claimed.inspect_err(|ended| term.end(ended.clone()))?;
+        let is_holder = hold == Hold::Register;
         state.restores = restores;
         state.epoch = state.epoch.after_restores(restores);
-        let marks = Arc::new(Marks { restores, ..self.marks_of(term.id) });
+        let marks = Arc::new(Marks { restores, hold, ..self.marks_of(term.id) });
         marks.tally.is_holder.store(is_holder, Ordering::Relaxed);
         marks.note().await;
         assert!(state.progress.marks.set(marks.clone()).is_ok(), "a term claims the bucket once");
@@ -161,8 +176,49 @@ impl Anchor<'_> {
         }
     }
 
-    /// Returns how often the state has been restored, and whether its term is now the holder.
-    async fn take_from_holder(&self, state: &State, taking: Taking) -> Result<(u16, bool), Ended> {
+    /// Answers knocks on a full bucket, and refills the reserve. Fails if another state has claimed it.
+    pub async fn keep_reserve(&self, state: &State) -> Result<Infallible, Ended> {
+        let Some(reserve) = self.reserve(state) else { return std::future::pending().await };
+        let marks = state.progress.marks.get().expect("it has claimed");
+        loop {
+            let refill = async {
+                while reserve.is_unused().await? || !marks.is_holder() || !marks.cover_all().await {
+                    sleep(WATCH_EVERY).await;
+                }
+                reserve.refill().await
+            };
+            let is_ours = tokio::select! {
+                knock = reserve.until_a_knock() => {
+                    knock?;
+                    reserve.claim().await? != Claim::Lost
+                }
+                is_refilled = refill => is_refilled? && reserve.note_whole().await.map(|()| true)?,
+            };
+            if !is_ours {
+                return Err(self.refusal(BY_BUCKET, state, &BTreeSet::new()).await?);
+            }
+        }
+    }
+
+    async fn take_while_full(&self, state: &State) -> Result<(u16, Hold), Ended> {
+        let taken = self.take_from_holder(state, Taking::Look).await?;
+        let Some(reserve) = self.reserve(state).filter(|_| taken.1 == Hold::None) else {
+            return Ok(taken);
+        };
+        match reserve.take().await? {
+            Claim::Lost => Err(self.refusal(BY_BUCKET, state, &BTreeSet::new()).await?),
+            Claim::Impossible => Ok(taken),
+            // Another state may have found room meanwhile, and refilled the reserve.
+            Claim::Won => match self.take_from_holder(state, Taking::Look).await? {
+                (restores, Hold::None) => Ok((restores, Hold::Reserve)),
+                taken => Ok(taken),
+            },
+        }
+    }
+
+    /// Also returns how often the state has been restored.
+    async fn take_from_holder(&self, state: &State, taking: Taking) -> Result<(u16, Hold), Ended> {
+        let reserve = self.reserve(state);
         let (own, accepted) = (state.term.id, self.settings.accept_older_state);
         let recorded: Option<u16> = record(state, RESTORES_KEY).await?;
         let remembered = self.remembered();
@@ -176,22 +232,30 @@ impl Anchor<'_> {
             if lacks_one_of(state, restores, &noted).await? {
                 return Err(self.refusal(BY_NOTES, state, &noted).await?);
             }
-            let only_looks = taking == Taking::Look && holder.is_some() && restores == used;
+            let is_restore = restores > used;
+            if let Some(reserve) = &reserve
+                && !is_restore
+                && reserve.is_claimed_by_another().await?
+            {
+                return Err(self.refusal(BY_BUCKET, state, &noted).await?);
+            }
+            let only_looks = taking == Taking::Look && holder.is_some() && !is_restore;
             let previous = holder.map(|it| it.term).filter(|term| *term != own);
             if let Some(previous) = previous {
                 let counted = record(state, &count_key(previous)).await?;
-                let allowed = if restores > used { Some(u64::MAX) } else { counted };
+                let allowed = if is_restore { Some(u64::MAX) } else { counted };
                 let marks = self.marks_of(previous);
                 let fence = || marks.fence(counted, allowed, only_looks);
                 if !self.bucket().patiently(fence).await.map_err(Ended::Halted)? {
-                    return Err(self.refusal("the data bucket", state, &noted).await?);
+                    return Err(self.refusal(BY_BUCKET, state, &noted).await?);
                 }
             }
-            let start =
+            let mut start =
                 vec![Change::put(count_key(own), &0), Change::put(RESTORES_KEY.into(), &restores)];
+            start.extend(is_restore.then(Reserve::forget));
             state.commit(if taking == Taking::Rest { Vec::new() } else { start }).await?;
             if only_looks {
-                return Ok((restores, false));
+                return Ok((restores, Hold::None));
             }
             let (register, holder) =
                 (self.register(self.role), json(&Holder { term: own, restores }));
@@ -201,7 +265,14 @@ impl Anchor<'_> {
                 if let Some(previous) = previous {
                     tokio::spawn(self.marks_of(previous).delete_before(u64::MAX));
                 }
-                return Ok((restores, true));
+                // A term that serves already leaves this to `keep_reserve`.
+                if let Some(reserve) = reserve.filter(|_| taking != Taking::Rest) {
+                    if !reserve.refill().await? {
+                        return Err(self.refusal(BY_BUCKET, state, &noted).await?);
+                    }
+                    reserve.note_whole().await?;
+                }
+                return Ok((restores, Hold::Register));
             }
         }
     }
@@ -253,6 +324,12 @@ impl Anchor<'_> {
         Remembered { store: &*self.store, notes: &self.notes, role: self.role }
     }
 
+    /// Only a catalog deletes files.
+    fn reserve<'a>(&'a self, state: &'a State) -> Option<Reserve<'a>> {
+        let (store, bucket) = (&*self.store, self.bucket());
+        (self.role == Role::Catalog).then_some(Reserve { store, bucket, state })
+    }
+
     fn bucket(&self) -> Bucket<'_> {
         Bucket::new(&*self.store, &self.settings.store)
     }
@@ -264,7 +341,7 @@ impl Anchor<'_> {
     fn marks_of(&self, term: Uuid) -> Marks {
         let folder = format!("anchor/{}/marks/{term}", self.role).into();
         let (store, notes) = (self.store.clone(), self.notes.clone());
-        Marks { store, notes, folder, term, restores: 0, tally: Arc::default() }
+        Marks { store, notes, folder, term, restores: 0, hold: Hold::None, tally: Arc::default() }
     }
 }
 
@@ -282,7 +359,10 @@ async fn lacks_one_of(
     Ok(false)
 }
 
-async fn record<T: DeserializeOwned>(state: &State, key: &str) -> Result<Option<T>, Ended> {
+pub(crate) async fn record<T: DeserializeOwned>(
+    state: &State,
+    key: &str,
+) -> Result<Option<T>, Ended> {
     let record = state.get(key).await?.as_deref().map(serde_json::from_slice).transpose();
     record.map_err(|error| state.undecodable(format!("`{key}`: {error}")))
 }
@@ -295,6 +375,8 @@ pub(crate) struct Marks {
     folder: Path,
     term: Uuid,
     restores: u16,
+    /// As it was when the term began.
+    hold: Hold,
     tally: Arc<Tally>,
 }
 
@@ -339,7 +421,11 @@ impl Marks {
         timeout(2 * WATCH_EVERY, made.wait_for(|made| *made >= counted)).await.is_ok()
     }
 
-    pub fn is_holder(&self) -> bool {
+    pub fn may_be_a_copy(&self) -> bool {
+        self.hold == Hold::None && !self.is_holder()
+    }
+
+    fn is_holder(&self) -> bool {
         self.tally.is_holder.load(Ordering::Relaxed)
     }
 

@@ -23,6 +23,7 @@ mod read;
 mod reader;
 pub mod register;
 mod remembered;
+mod reserve;
 mod stamp;
 mod term;
 mod unacknowledged;
@@ -215,9 +216,16 @@ impl State {
         self.progress.knocks.subscribe()
     }
 
-    /// Whether this term took over a full data bucket, and has yet to show that no other state serves it.
-    pub fn may_be_a_copy(&self) -> bool {
-        self.progress.marks.get().is_some_and(|marks| !marks.is_holder())
+    /// Fails if this term took over a full data bucket, and has not shown that no other state serves it.
+    pub fn require_right_to_delete(&self) -> Result<(), Problem> {
+        if !self.progress.marks.get().is_some_and(|marks| marks.may_be_a_copy()) {
+            return Ok(());
+        }
+        Err(Problem::conflict(
+            "this catalog deletes nothing yet: it started on a full data bucket whose `anchor/catalog/reserve/` \
+             is used up or missing, and so cannot tell itself from a copy",
+        )
+        .hint("make room for a few small objects in another way, such as a higher quota, and try again"))
     }
 
     /// Fails while a restore of an older state could undo a change so far, and no node notice.

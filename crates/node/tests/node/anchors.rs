@@ -8,7 +8,7 @@ use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::state::Change;
 use rebundle_node::{Halt, Node, Settings, State};
-use rebundle_testkit::Condition;
+use rebundle_testkit::{Condition, Proxy};
 
 use crate::cluster::{Fixture, empty_store, soon};
 
@@ -88,32 +88,129 @@ async fn a_copy_that_lacks_nothing_leaves_a_running_original_alone() {
     real.commit(change("unharmed")).await.unwrap();
 }
 
-/// Whether a catalog takes over a full data bucket with a copy of the state that lacks nothing.
-async fn takes_over_a_full_bucket(original_runs: bool) -> bool {
-    let fixture = Fixture::new().await;
-    let (settings, to_data) = fixture.with_a_link_to_data(Role::Catalog).await;
-    let original = Node::start(Role::Catalog, settings.clone()).await.unwrap();
-    let state = soon(original.take_over()).await.unwrap();
-    state.commit(change("shared")).await.unwrap();
-    to_data.set(Condition::Full);
-    if !original_runs {
-        original.stop();
+/// A catalog with one change, whose data bucket has since become full.
+struct Full {
+    fixture: Fixture,
+    settings: Settings,
+    to_data: Proxy,
+    original: (Node, State),
+}
+
+impl Full {
+    async fn new() -> Self {
+        let fixture = Fixture::new().await;
+        let (settings, to_data) = fixture.with_a_link_to_data(Role::Catalog).await;
+        let original = start(settings.clone()).await.unwrap();
+        original.1.commit(change("shared")).await.unwrap();
+        to_data.set(Condition::Full);
+        Self { fixture, settings, to_data, original }
     }
-    let (copy, _store) =
-        crate::notes::restored(&fixture, &back_up(&fixture.store.access()).await).await;
-    let settings = Settings { state_store: Some(copy.store), ..settings };
-    soon(Node::start(Role::Catalog, settings).await.unwrap().take_over()).await.is_ok()
+
+    /// For a copy of the state as it is now, with notes of its own.
+    async fn copy(&self) -> (Settings, impl Sized + use<>) {
+        let backup = back_up(&self.fixture.store.access()).await;
+        let (copy, store) = crate::notes::restored(&self.fixture, &backup).await;
+        let state_store = Some(copy.store);
+        (Settings { state_store, notes_dir: None, ..self.settings.clone() }, store)
+    }
+
+    async fn reserve(&self) -> Vec<Path> {
+        let store = rebundle_s3::connect(&self.fixture.store.access()).unwrap();
+        let all = store.list(Some(&"anchor/catalog/reserve".into()));
+        all.map_ok(|it| it.location).try_collect().await.unwrap()
+    }
+}
+
+async fn start(settings: Settings) -> anyhow::Result<(Node, State)> {
+    let node = Node::start(Role::Catalog, settings).await?;
+    let state = soon(node.take_over()).await?;
+    Ok((node, state))
 }
 
 #[tokio::test]
-async fn a_state_that_was_moved_takes_over_a_full_data_bucket() {
-    assert!(takes_over_a_full_bucket(false).await);
+async fn a_state_that_was_moved_takes_over_a_full_data_bucket_and_the_old_one_halts() {
+    let full = Full::new().await;
+    full.original.0.stop();
+    let (settings, _store) = full.copy().await;
+    let (node, moved) = start(settings.clone()).await.unwrap();
+    moved.require_right_to_delete().unwrap();
+    node.stop();
+    for condition in [Condition::Full, Condition::Healthy] {
+        full.to_data.set(condition);
+        refusal(start(full.settings.clone()).await);
+    }
+    start(settings).await.unwrap().1.commit(change("unharmed")).await.unwrap();
 }
 
-/// It cannot knock.
 #[tokio::test]
-async fn known_issue_a_copy_starts_beside_its_original_on_a_full_data_bucket() {
-    assert!(takes_over_a_full_bucket(true).await);
+async fn a_copy_does_not_start_beside_its_original_on_a_full_data_bucket() {
+    let full = Full::new().await;
+    for _ in 0..2 {
+        let (settings, _store) = full.copy().await;
+        refusal(start(settings).await);
+    }
+    full.original.1.commit(change("unharmed")).await.unwrap();
+    full.original.0.stop();
+    start(full.settings.clone()).await.unwrap().1.require_right_to_delete().unwrap();
+}
+
+#[tokio::test]
+async fn a_backup_from_before_a_restart_on_a_full_data_bucket_halts_though_the_original_is_down() {
+    let full = Full::new().await;
+    let whole = full.reserve().await;
+    full.original.0.stop();
+    let (settings, _store) = full.copy().await;
+    start(full.settings.clone()).await.unwrap().0.stop();
+    refusal(start(settings.clone()).await);
+
+    let (_node, state) = start(full.settings.clone()).await.unwrap();
+    assert_eq!(full.reserve().await.len(), whole.len() - 6);
+    full.to_data.set(Condition::Healthy);
+    soon(async {
+        while full.reserve().await != whole {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+    refusal(start(settings).await);
+    state.commit(change("unharmed")).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_running_catalog_that_missed_a_claim_of_its_full_data_bucket_halts() {
+    let full = Full::new().await;
+    let (mut settings, _store) = full.copy().await;
+    let (other, to_data) = full.fixture.with_a_link_to_data(Role::Catalog).await;
+    settings.store = other.store;
+    to_data.set(Condition::Full);
+    full.to_data.set(Condition::Reset);
+    let (_node, moved) = start(settings).await.unwrap();
+    full.to_data.set(Condition::Full);
+    refusal::<()>(Err(soon(full.original.1.ended()).await));
+    moved.require_right_to_delete().unwrap();
+}
+
+#[tokio::test]
+async fn a_reserve_that_the_store_has_lost_halts_nothing_and_permits_nothing() {
+    let full = Full::new().await;
+    full.original.0.stop();
+    let (store, whole) =
+        (rebundle_s3::connect(&full.fixture.store.access()).unwrap(), full.reserve().await);
+    for key in &whole {
+        store.delete(key).await.unwrap();
+    }
+    let (node, state) = start(full.settings.clone()).await.unwrap();
+    state.require_right_to_delete().unwrap_err();
+    node.stop();
+
+    full.to_data.set(Condition::Healthy);
+    for lost in [whole.first(), whole.last(), None] {
+        start(full.settings.clone()).await.unwrap().0.stop();
+        assert_eq!(full.reserve().await, whole);
+        if let Some(key) = lost {
+            store.delete(key).await.unwrap();
+        }
+    }
 }
 
 #[tokio::test]

@@ -222,16 +222,18 @@ fn nodes_take_over_a_full_data_bucket_to_free_it_and_confirm_nothing_else() {
     assert_eq!(cluster.numbers("next"), numbers([0], |n| n * 4));
 }
 
-/// It cannot tell itself from a copy of the state, whose original may have restored the table.
+/// Without the reserve it cannot tell itself from a copy of the state, whose original may have restored the table.
 #[test]
-fn a_catalog_that_takes_over_a_full_data_bucket_collects_only_when_asked_or_once_there_is_room() {
+fn a_catalog_that_takes_over_a_full_data_bucket_collects_only_with_a_claim_or_once_there_is_room() {
     let (cluster, to_data) = with_a_proxy_to_the_data();
-    let files = || {
-        let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
-        let all = store.list(Some(&"tables".into())).try_collect::<Vec<_>>();
-        let all = cluster.block_on(all).unwrap();
-        all.iter().filter(|it| it.location.extension() == Some("parquet")).count()
+    let store = rebundle_s3::connect(&cluster.client().connection().store).unwrap();
+    let under = |folder: &str| {
+        let all = store.list(Some(&folder.into())).map_ok(|it| it.location);
+        cluster.block_on(all.try_collect::<Vec<_>>()).unwrap()
     };
+    let files = || under("tables").iter().filter(|it| it.extension() == Some("parquet")).count();
+    let until_left =
+        |count| eventually("it is collected", || (files() == count).then_some(()).ok_or(files()));
     let catalog = cluster.node("catalog-1");
     cluster.ok("drop spare");
     to_data.set(Condition::Full);
@@ -242,20 +244,24 @@ fn a_catalog_that_takes_over_a_full_data_bucket_collects_only_when_asked_or_once
     settings.save(&catalog.config).unwrap();
     catalog.start();
     cluster.until_whole();
-    let passes_left_out = || catalog.log().matches("only `rebundle gc` collects").count();
-    let after_two_passes = || {
-        let before = passes_left_out();
-        eventually("two passes are due", || {
-            (passes_left_out() >= before + 2 || files() < 2).then(files).ok_or("fewer were")
-        })
-    };
-    assert_eq!(after_two_passes(), 3);
-    cluster.ok("gc");
-    assert_eq!(files(), 2);
+    until_left(2);
+
+    catalog.kill();
+    for key in under("anchor/catalog/reserve") {
+        cluster.block_on(object_store::ObjectStoreExt::delete(&store, &key)).unwrap();
+    }
+    catalog.start();
+    cluster.until_whole();
     cluster.ok("drop fixed");
-    assert_eq!(after_two_passes(), 2);
+    cluster.run("gc").exits(2).says("cannot tell itself from a copy").says("make room");
+    let passes_left_out = || catalog.log().matches("deletes nothing yet").count();
+    let before = passes_left_out();
+    eventually("two passes are due", || {
+        (passes_left_out() >= before + 2).then_some(()).ok_or("fewer were")
+    });
+    assert_eq!(files(), 2);
     to_data.set(Condition::Healthy);
-    eventually("the table is collected", || (files() == 1).then_some(()).ok_or("it is not"));
+    until_left(1);
 }
 
 #[test]
