@@ -1,5 +1,8 @@
 //! What a failed request means, by what the caller should do about it.
 
+use std::error::Error as _;
+
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{Error, RetryError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -168,6 +171,23 @@ pub fn cause(error: &Error) -> String {
     }
 }
 
+/// Why a request got no answer, with each of its causes once.
+pub fn cause_of_silence(error: &HttpError) -> String {
+    let causes = std::iter::successors(error.source(), |&error| error.source());
+    let mut told = Vec::<String>::new();
+    for cause in causes.filter(|it| !it.is::<HttpError>()).map(ToString::to_string) {
+        if !told.iter().any(|it| it.contains(&cause)) {
+            told.push(cause);
+        }
+    }
+    told.join(": ")
+}
+
+/// The same error, for the store's client to retry otherwise.
+pub(crate) fn as_kind(kind: HttpErrorKind, error: &HttpError) -> HttpError {
+    HttpError::new_boxed(kind, cause_of_silence(error).into())
+}
+
 pub fn cause_of_answer(status: u16, body: &str) -> String {
     error_code(body).map_or(status.to_string(), |code| format!("{status} {code:.64}"))
 }
@@ -182,5 +202,5 @@ fn error_code(body: &str) -> Option<&str> {
 
 fn find_answer(error: &Error) -> Option<&RetryError> {
     let error: &(dyn std::error::Error + 'static) = error;
-    std::iter::successors(Some(error), |error| error.source()).find_map(|it| it.downcast_ref())
+    std::iter::successors(Some(error), |&error| error.source()).find_map(|it| it.downcast_ref())
 }

@@ -48,7 +48,7 @@ pub use self::credentials::{
 };
 pub use self::delays::take_transfers;
 pub use self::error::{
-    ErrorKind, Missing, Refusal, cause, cause_of_answer, says_expired, says_full,
+    ErrorKind, Missing, Refusal, cause, cause_of_answer, cause_of_silence, says_expired, says_full,
 };
 pub use self::etags::{hash_in_etag, matches_etag};
 pub use self::list::list;

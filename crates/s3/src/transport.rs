@@ -132,11 +132,11 @@ impl HttpService for Transport {
             // This is the kind of error that the client never retries.
             _ if self.sends_once(&request) => {
                 tracing::warn!(%error, "{FATE_UNKNOWN}");
-                HttpError::new(HttpErrorKind::Unknown, error)
+                crate::error::as_kind(HttpErrorKind::Unknown, &error)
             }
             // Otherwise the client would not repeat a conditional PUT whose connection broke.
             HttpErrorKind::Interrupted | HttpErrorKind::Unknown if request.method() == "PUT" => {
-                HttpError::new(HttpErrorKind::Request, error)
+                crate::error::as_kind(HttpErrorKind::Request, &error)
             }
             _ => error,
         })?;

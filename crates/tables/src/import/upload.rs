@@ -306,7 +306,8 @@ impl Uploader {
         // An extractor may still be writing into the folder.
         local.store.get_opts(&path, unchanged().with_head(true)).await.map_err(store_problem)?;
         let Answer { status, etag, body } = sent.map_err(|error| {
-            Problem::unavailable(format!("cannot upload /{path}: {:#}", anyhow::Error::from(error)))
+            let cause = rebundle_s3::cause_of_silence(&error);
+            Problem::unavailable(format!("cannot upload /{path}: {cause}"))
         })?;
         if !(200..300).contains(&status) {
             let cause = rebundle_s3::cause_of_answer(status, &body);
@@ -406,7 +407,10 @@ mod tests {
         let began = Instant::now();
         let upload = timeout(Duration::from_hours(1), uploader.put(&local, &to));
         let (outcome, _still_open) = tokio::join!(upload, silent_store);
-        assert_eq!(outcome.expect("it has a deadline").unwrap_err().kind, ProblemKind::Unavailable);
+        let Problem { kind, message, .. } = outcome.expect("it has a deadline").unwrap_err();
+        assert_eq!(kind, ProblemKind::Unavailable);
+        let parts = Vec::from_iter(message.split(": "));
+        assert!(parts.iter().all_unique() && !parts.contains(&"HTTP error"), "{message}");
         assert!(began.elapsed() >= Duration::from_secs(40 + 32));
         assert!(began.elapsed() < Duration::from_mins(5));
     }
