@@ -6,8 +6,8 @@
 
 **Cause:** pandas gives such constants to numpy, which makes padded bytes of them. No padded array is left by the time that the frame is checked.
 
-**Fix:** The five functions of pandas that do so are given objects instead. A refusal would have failed ordinary work. numpy's own `where` and `==` stay as they are: the first is a key by which other libraries find their own version, and the second is native.
+**Fix:** The five functions of pandas that do so are given objects instead. A refusal would have failed ordinary work. numpy's own were [mended later](numpy-drops-the-last-zeros-of-a-constant.md).
 
-**Test:** `pandas_keeps_the_last_zeros_of_an_address_that_it_seeks_or_fills_in`, and `known_issue_numpy_drops_the_last_zeros_of_a_single_value`.
+**Test:** `pandas_keeps_the_last_zeros_of_an_address_that_it_seeks_or_fills_in`.
 
 **Cost:** It rests on pandas' private functions, so the test must pass with each new release of it.

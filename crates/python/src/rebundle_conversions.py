@@ -21,7 +21,10 @@ from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
+import rebundle_bytes
 import rebundle_decimals
+import rebundle_integers
+from rebundle_wrapping import UNNAMED, Conversion, Misuse, unstorable, wrap
 
 AS_TEXT = "cast it to text"
 # DuckDB gives Arrow these in a form of its own, or without a part of them.
@@ -53,23 +56,8 @@ POLARS_CONVERSIONS = ("__arrow_c_stream__", "to_arrow")
 # By a float's width in bytes. From this power of two on, it stands for several integers.
 FLOAT_BITS = {2: 11, 4: 24, 8: 53, 16: 53}
 TIMES = (datetime.date, datetime.time)
-UNNAMED = "(unnamed)"
 # Of the types that `check_cast` has nothing to say about.
 UNCHECKED_TYPES = {it.id for it in (pa.binary(), pa.bool_(), pa.float64(), pa.string())}
-
-Conversion = Callable[..., Any]
-
-
-class Misuse(Exception):
-    """The function breaks the rules for functions. No traceback would help."""
-
-    def __init__(self, summary: str, hint: str) -> None:
-        super().__init__(summary)
-        self.hint = hint
-
-
-def unstorable(column: str, what: str, hint: str) -> Misuse:
-    return Misuse(f"column `{column}` holds {what}, which a table cannot store", hint)
 
 
 def check_conversions() -> None:
@@ -79,6 +67,9 @@ def check_conversions() -> None:
     for module in (pa, pa.lib):
         wrap(module, ["array"], of_column)
     wrap(pa, ["scalar"], of_scalar)
+    rebundle_integers.adapt_columns()
+    if "numpy" in sys.modules:  # pyarrow imports it.
+        rebundle_bytes.adapt_numpy(sys.modules["numpy"])
 
 
 class CheckingFinder:
@@ -87,15 +78,16 @@ class CheckingFinder:
     ) -> ModuleSpec | None:
         adapt = {
             "duckdb": adapt_duckdb,
-            "pandas.core.algorithms": adapt_pandas_lists,
-            "pandas.core.array_algos.replace": adapt_pandas_scalars,
-            "pandas.core.common": adapt_pandas_lists,
-            "pandas.core.computation.expressions": adapt_pandas_scalars,
-            "pandas.core.construction": adapt_pandas_constructors,
-            "pandas.core.missing": adapt_pandas_scalars,
+            "numpy": rebundle_bytes.adapt_numpy,
+            "pandas.core.algorithms": rebundle_bytes.adapt_pandas_lists,
+            "pandas.core.array_algos.replace": rebundle_bytes.adapt_pandas_scalars,
+            "pandas.core.common": rebundle_bytes.adapt_pandas_lists,
+            "pandas.core.computation.expressions": rebundle_bytes.adapt_pandas_scalars,
+            "pandas.core.construction": rebundle_bytes.adapt_pandas_constructors,
+            "pandas.core.missing": rebundle_bytes.adapt_pandas_scalars,
             "pandas.io.sql": adapt_read_sql,
             "polars": adapt_polars,
-            "polars._utils.construction.series": adapt_polars_constructors,
+            "polars._utils.construction.series": rebundle_bytes.adapt_polars_constructors,
             "pyarrow.pandas_compat": adapt_pandas,
         }.get(name)
         if adapt is None or (spec := PathFinder.find_spec(name, path, target)) is None:
@@ -107,22 +99,6 @@ class CheckingFinder:
 
         wrap(spec.loader, ["exec_module"], load)
         return spec
-
-
-def wrap(owner: object, names: Sequence[str], around: Conversion) -> None:
-    """Has `around` called in place of each, with the original before its arguments."""
-
-    def wrapped(original: Conversion) -> Conversion:
-        return functools.wraps(original)(
-            lambda *args, **options: around(original, *args, **options)
-        )
-
-    for name in names:
-        if hasattr(owner, name):
-            function = wrapped(getattr(owner, name))
-            if isinstance(owner, ModuleType):  # `pickle` looks it up by these.
-                function.__module__, function.__qualname__ = owner.__name__, name
-            setattr(owner, name, function)
 
 
 def adapt_duckdb(duckdb: Any) -> None:
@@ -284,107 +260,8 @@ def adapt_pandas(compat: Any) -> None:
                 check_column(name, column, None if schema is None else schema.field(name).type)
         return convert(frame, *args, **options)
 
-    def to_frame(convert: Conversion, choices: Any, table: Any, *args: Any, **options: Any) -> Any:
-        # The conversion may destroy the table.
-        columns = zip(table.column_names, table.columns, strict=True)
-        at_risk = {name for name, it in columns if has_inexact_doubles(it)}
-        frame = convert(choices, table, *args, **options)
-        for name, kind in getattr(frame, "dtypes", {}).items():
-            if name in at_risk and kind.kind == "f":
-                raise Misuse(
-                    f"column `{name}` holds a null and integers beyond 2^53, which pandas would round",
-                    "write `to_pandas(types_mapper=pd.ArrowDtype)`, or first leave the column out, "
-                    "fill its nulls or cast it to a double",
-                )
-        return frame
-
     wrap(compat, ["dataframe_to_arrays"], of_frame)
-    wrap(compat, ["table_to_dataframe"], to_frame)
-
-
-def has_inexact_doubles(column: pa.ChunkedArray) -> bool:
-    """Whether it has a null, for which pandas makes doubles of integers, and that changes one."""
-    if column.type not in (pa.int64(), pa.uint64()) or not column.null_count:
-        return False
-    if all(abs(it or 0) <= 2**53 for it in pc.min_max(column).as_py().values()):
-        return False
-    doubles = column.cast(pa.float64(), safe=False)
-    return bool(pc.any(pc.not_equal(doubles.cast(column.type, safe=False), column)).as_py())
-
-
-def adapt_pandas_constructors(construction: Any) -> None:
-    def of_values(convert: Conversion, data: Any, *args: Any, **options: Any) -> Any:
-        check_padding(UNNAMED, data)
-        return convert(data, *args, **options)
-
-    wrap(construction, ["sanitize_array"], of_values)
-
-
-def adapt_pandas_lists(module: Any) -> None:
-    """`isin` and `loc` make padded bytes of a list, and would then miss those that end in a zero."""
-
-    def of_list(convert: Conversion, values: Any, *args: Any, **options: Any) -> Any:
-        array = convert(values, *args, **options)
-        is_padded = isinstance(values, list | tuple) and array.dtype.kind == "S"
-        return as_objects(values) if is_padded and any(map(ends_in_zero, values)) else array
-
-    wrap(module, ["_ensure_arraylike", "asarray_tuplesafe"], of_list)
-
-
-def adapt_pandas_scalars(module: Any) -> None:
-    """`fillna`, `where` and `replace` give numpy a single value, whose last zeros it would drop."""
-
-    def whole(value: Any, beside: Any) -> Any:
-        return as_objects(value) if ends_in_zero(value) and beside.dtype == "object" else value
-
-    def choose(
-        convert: Conversion, mask: Any, own: Any, other: Any, *args: Any, **more: Any
-    ) -> Any:
-        return convert(mask, own, whole(other, own), *args, **more)
-
-    def compare(
-        convert: Conversion, values: Any, value: Any, regex: bool, *args: Any, **more: Any
-    ) -> Any:
-        return convert(values, value if regex else whole(value, values), regex, *args, **more)
-
-    def find(convert: Conversion, values: Any, value: Any) -> Any:
-        if whole(value, values) is value:
-            return convert(values, value)
-        found = [isinstance(it, bytes) and it == value for it in values.flat]
-        return sys.modules["numpy"].array(found, dtype=bool).reshape(values.shape)
-
-    wrap(module, ["where"], choose)
-    wrap(module, ["compare_or_regex_search"], compare)
-    wrap(module, ["mask_missing"], find)
-
-
-def ends_in_zero(value: Any) -> bool:
-    return isinstance(value, bytes) and value.endswith(b"\0")
-
-
-def as_objects(values: Any) -> Any:
-    return sys.modules["numpy"].array(values, dtype=object)
-
-
-def adapt_polars_constructors(construction: Any) -> None:
-    def of_values(convert: Conversion, name: str, values: Any, *args: Any, **options: Any) -> Any:
-        check_padding(name or UNNAMED, values)
-        return convert(name, values, *args, **options)
-
-    wrap(construction, ["numpy_to_pyseries"], of_values)
-
-
-def check_padding(name: str, values: Any) -> None:
-    """Nothing tells the zeros that a value of numpy's ended in from its padding, so both are dropped."""
-    if getattr(getattr(values, "dtype", None), "kind", None) == "S":
-        width = values.dtype.itemsize
-        if b"\0" in values.__array__().tobytes()[width - 1 :: width]:
-            raise padded(name)
-
-
-def padded(name: str) -> Misuse:
-    hint = "keep them as objects, as `np.array(values, dtype=object)` does: no `.astype(bytes)`"
-    return unstorable(name, "numpy's padded bytes", hint)
+    rebundle_integers.adapt_frames(compat)
 
 
 def adapt_read_sql(sql: Any) -> None:
@@ -488,7 +365,7 @@ def check_column(name: str, column: Any, kind: pa.DataType | None = None) -> Non
     if column.dtype.kind == "S" and kind != pa.binary(column.dtype.itemsize):
         is_text = kind in (pa.string(), pa.large_string())
         if not is_text or b"\0" in column.__array__().tobytes():
-            raise padded(name)
+            raise rebundle_bytes.padded(name)
     if type(column).__name__ == "ndarray" and column.dtype.kind == "U" and column.size:
         is_zero = column.copy().view("uint32").reshape(len(column), -1) == 0
         if (is_zero[:, :-1] & ~is_zero[:, 1:]).any():

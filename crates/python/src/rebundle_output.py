@@ -8,7 +8,8 @@ from typing import Any, TypeVar
 
 import pyarrow as pa
 import pyarrow.compute as pc
-from rebundle_conversions import AS_TEXT, Misuse, check_column, unstorable
+from rebundle_conversions import AS_TEXT, check_column
+from rebundle_wrapping import Misuse, unstorable
 
 SLICE_BYTES = 4 << 20
 SLICE_ROWS = 32768

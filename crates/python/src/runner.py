@@ -47,11 +47,9 @@ gc.disable()  # Imports leave hardly any garbage, and would be searched for it m
 start()
 
 import pyarrow as pa
-import rebundle_conversions
-import rebundle_decimals
-import rebundle_output
-from rebundle_conversions import Misuse, check_conversions
+from rebundle_conversions import check_conversions
 from rebundle_output import SLICE_BYTES, SLICE_ROWS, batches_of, no_rows, slices_of
+from rebundle_wrapping import Misuse
 
 LOAD, BUNDLE, BATCH, END, NEED, FAILED = b"L", b"W", b"B", b"E", b"N", b"F"
 SHARED, VACANT, PULSE = b"S", b"V", b"P"
@@ -68,7 +66,7 @@ QUERY = re.compile(r"(?is)(\s|\(|--[^\n]*\n|/\*((?!\*/).)*\*/)*(select|with|from
 SECOND_CLAUSE = re.compile(
     r"(?i)\b(select|from|where|join|qualify)\b|\b(group|order|limit)\b\s*(by\b|all\b|[-/\d$(])"
 )
-OWN_MODULES = (rebundle_conversions, rebundle_decimals, rebundle_output, rebundle_template)
+OWN_MODULES = [module for name, module in sys.modules.items() if name.startswith("rebundle_")]
 OWN_FILES = (__file__, *(str(module.__file__) for module in OWN_MODULES))
 
 

@@ -176,7 +176,10 @@ fn a_conversion_with_a_schema_or_by_column_changes_no_value() {
         ("dict(x=pa.array(np.array([np.inf]), pa.int64(), mask=np.array([True])))", "[None]"),
         ("columns(np.array([b'abc', b'a']), pa.string())", "padded bytes"),
         ("columns(np.array([b'abc']), pa.string())", "['abc']"),
-        ("pa.table({'x': [2**60 + 1, None]}).to_pandas().astype('Int64')", "pandas would round"),
+        (
+            "pa.table(pa.table({'x': [2**60 + 1, None]}).to_pandas().astype('Int64'))",
+            "[1152921504606846977, None]",
+        ),
         (
             "pa.table(pa.table({'x': [2**60 + 1, None]}).to_pandas(types_mapper=pd.ArrowDtype))",
             "[1152921504606846977, None]",
@@ -194,9 +197,11 @@ fn a_conversion_with_a_schema_or_by_column_changes_no_value() {
             r#"columns([it.tolist() for it in duckdb.sql("SELECT [7, NULL] AS x").df().x])"#,
             "[[7, None]]",
         ),
-        (r"pd.DataFrame({'x': np.where([True], b'a\0', b'bc')})", "padded bytes"),
-        (r"pl.DataFrame({'x': np.where([True], b'a\0', b'bc')})", "padded bytes"),
+        (r"pd.DataFrame({'x': np.array([b'a\0', b'bc'])})", "padded bytes"),
+        (r"pl.DataFrame({'x': np.array([b'a\0', b'bc'])})", "padded bytes"),
         (r"pa.table(pd.DataFrame({'x': np.array([b'a\0'], dtype=object)}))", r"[b'a\x00']"),
+        (r"np.isin(objects(b'a'), np.array([b'a\0']))", "padded bytes"),
+        (r"objects(b'a').to_numpy() == np.array([b'a\0'])", "padded bytes"),
         (r"columns(np.array(['a\0b']))", "text with a zero"),
         ("columns(np.array(['a', 'bc']))", "['a', 'bc']"),
         ("frame([2.0**60], pa.float64())", "[1.152921504606847e+18]"),
@@ -230,13 +235,29 @@ def transform_bundle(numbers):
     }
 }
 
-/// Those methods are native, so they cannot be wrapped.
 #[test]
-fn known_issue_a_single_column_is_rounded_on_its_way_to_pandas() {
-    let cluster = with_python("", 1);
-    let x = "__import__('pyarrow').array([0, 2**60 + 1, None]).to_pandas().astype('Int64')";
-    give(&cluster, "t", "pd", x).exits(0);
-    assert_eq!(cluster.rows("t", &["x"]).concat(), [(1_i64 << 60).to_string(), "null".into()]);
+fn integers_beside_a_null_reach_pandas_and_numpy_whole() {
+    let (calls, expected): (Vec<_>, Vec<_>) = [
+        ("t['x'].to_pandas()", "[#, None]"),
+        ("t['x'].chunk(0).to_pandas().astype('Int64')", "[#, <NA>]"),
+        ("t['x'].to_numpy()", "[#, nan]"),
+        ("t.to_batches()[0].to_pandas().x.fillna(0).astype('int64')", "[#, 0]"),
+        ("t.to_pandas().small", "[1.0, nan]"),
+        ("t.to_pandas().x / 2**60", "[1.0, nan]"),
+        ("t.to_pandas().x > 0", "[True, False]"),
+        ("t.to_pandas().list[0]", "[#, None]"),
+        ("t['list'].to_pandas()[0]", "[#, None]"),
+        ("t.to_pandas().struct", "[{'k': #}, None]"),
+        ("np.asarray(t['struct'])", "[{'k': #}, None]"),
+        ("t.to_pandas().deep[0]", "[{'k': #}, None]"),
+        ("t.to_pandas(types_mapper={pa.int64(): pd.Int64Dtype()}.get).list[0]", "[#, None]"),
+        ("pa.table(t.to_pandas().set_index('small')).to_pandas().x", "[#, None]"),
+        ("pa.table([t['x'], t['small']], names=['a', 'a']).to_pandas().iloc[:, 0]", "[#, None]"),
+    ]
+    .into_iter()
+    .map(|(call, expected)| (call, expected.replace('#', "1152921504606846977")))
+    .unzip();
+    assert_eq!(values_of(&calls), expected);
 }
 
 #[test]
@@ -272,14 +293,16 @@ fn every_way_from_duckdb_to_doubles_keeps_the_digits_or_fails() {
     assert_eq!(cluster.rows("t", &["wrong"]), [["[]"]]);
 }
 
-/// What each expression gives, where `s` is a column of an address that ends in a zero byte, and a null.
-fn with_a_last_zero(calls: &[&str]) -> Vec<String> {
+/// What each expression gives. `s` has an address that ends in a zero byte, and `t` integers that no double holds,
+/// each beside a null.
+fn values_of(calls: &[&str]) -> Vec<String> {
     let cluster = with_python("", 1);
     let code = format!(
-        r"import numpy as np, pandas as pd, pyarrow as pa
-Z = b'z\0'
+        r"import numpy as np, pandas as pd, pickle, polars as pl, pyarrow as pa
+Z, B = b'z\0', 2**60 + 1
 def transform_bundle(numbers):
-    s = pd.Series([Z, None])
+    s, pair = pd.Series([Z, None]), [dict(k=B), None]
+    t = pa.table(dict(small=[1, None], x=[B, None], list=[[B, None], None], struct=pair, deep=[pair, []]))
     for block, values in enumerate([{}]):
         yield pa.table(dict(block_number=[100 + block], x=[str(values.tolist())]))",
         calls.join(", ")
@@ -303,11 +326,38 @@ fn pandas_keeps_the_last_zeros_of_an_address_that_it_seeks_or_fills_in() {
     ]
     .into_iter()
     .unzip();
-    assert_eq!(with_a_last_zero(&calls), expected);
+    assert_eq!(values_of(&calls), expected);
 }
 
 #[test]
-fn known_issue_numpy_drops_the_last_zeros_of_a_single_value() {
-    let found = with_a_last_zero(&["np.where(s.isna(), Z, s)", "s.to_numpy() == Z"]);
-    assert_eq!(found, [r"[b'z\x00', b'z']", "[False, False]"]);
+fn numpy_keeps_the_last_zeros_of_a_constant() {
+    let (calls, expected): (Vec<_>, Vec<_>) = [
+        ("np.where(s.isna(), Z, s)", "[#, #]"),
+        ("np.where(s.isna(), Z, b'other')", "[b'other', #]"),
+        ("np.select([s.isna()], [Z], default=s)", "[#, #]"),
+        ("s.to_numpy() == Z", "[True, False]"),
+        ("Z != s.to_numpy()", "[False, True]"),
+        ("s.to_numpy() == [Z, Z]", "[True, False]"),
+        ("np.isin(s, [Z, b'other'])", "[True, False]"),
+        ("np.full(1, Z, dtype=object)", "[#]"),
+        ("np.append(s, Z)", "[#, None, #]"),
+        ("np.concatenate([s, [Z]])", "[#, None, #]"),
+        ("np.array([Z]) == Z", "[True]"),
+        ("pickle.loads(pickle.dumps(np.where))([True], 1, 2)", "[1]"),
+        // As a library finds its own version of a function.
+        (
+            "np.where(type('Own', (), dict(__array_function__=lambda _, f, *more: {np.where: np.ones(1)}[f]))())",
+            "[1.0]",
+        ),
+    ]
+    .into_iter()
+    .map(|(call, expected)| (call, expected.replace('#', r"b'z\x00'")))
+    .unzip();
+    assert_eq!(values_of(&calls), expected);
+}
+
+#[test]
+fn known_issue_a_ufunc_and_numpys_constructor_drop_last_zeros_and_polars_rounds_for_numpy() {
+    let calls = ["np.equal(s.to_numpy(), Z)", "np.array([Z])", "pl.Series([B, None]).to_numpy()"];
+    assert_eq!(values_of(&calls), ["[False, False]", "[b'z']", "[1.152921504606847e+18, nan]"]);
 }
