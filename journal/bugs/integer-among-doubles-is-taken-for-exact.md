@@ -8,6 +8,6 @@
 
 **Fix:** A choice, a list or a union that makes doubles of 64-bit integers, wide decimals or text counts as rounded.
 
-**Test:** `an_integer_that_is_chosen_among_doubles_is_not_taken_for_exact`. The same wrong value showed on a cluster before the fix.
+**Test:** `an_integer_that_is_chosen_among_doubles_keeps_its_digits_or_fails`. The same wrong value showed on a cluster before the fix.
 
-**Cost:** From 2^53 on, such a value fails where its last digits matter, even if the double was the one chosen.
+**Cost:** From 2^53 on, such a value fails where its last digits matter, even if the double was the one chosen. That was [narrowed later](integer-among-doubles-is-refused.md).

@@ -31,6 +31,12 @@ pub enum Formula {
     /// `+`, `-`, `*`, `/` or `%`.
     Binary(Operator, Box<[Self; 2]>),
     Power(Box<[Self; 2]>),
+    /// It passes over those of `all` that have no value, unless it has none as a `double` either.
+    Extreme {
+        is_least: bool,
+        double: Box<Self>,
+        all: Vec<Self>,
+    },
 }
 
 impl Formula {
@@ -46,6 +52,15 @@ impl Formula {
                 it[0].value(input)?.apply(*operator, &it[1].value(input)?)
             }
             Self::Power(it) => it[0].value(input)?.power(&it[1].value(input)?),
+            Self::Extreme { is_least, double, all } => {
+                double.value(input)?;
+                let values = all.iter().filter_map(|it| it.value(input));
+                if *is_least {
+                    values.min_by(Ratio::compare)
+                } else {
+                    values.max_by(Ratio::compare)
+                }
+            }
         }
     }
 
@@ -73,7 +88,7 @@ impl Formula {
                 let pairs = zip(it[0].small_values(inputs)?, it[1].small_values(inputs)?);
                 Some(pairs.map(|(a, b)| step(a?, b?)).collect())
             }
-            Self::Power(_) => None,
+            Self::Power(_) | Self::Extreme { .. } => None,
         }
     }
 
@@ -98,7 +113,7 @@ impl Formula {
                     _ => a % b,
                 });
             }
-            Self::Constant(_) | Self::Input { .. } => self.clone(),
+            Self::Constant(_) | Self::Input { .. } | Self::Extreme { .. } => self.clone(),
             Self::Negate(it) => Self::Negate(one(it)?),
             Self::Abs(it) => Self::Abs(one(it)?),
             Self::Round(how, it) => Self::Round(*how, one(it)?),
@@ -114,7 +129,7 @@ impl Formula {
             Self::Input { is_whole, .. } => *is_whole,
             Self::Negate(it) | Self::Abs(it) => it.is_whole(),
             Self::Round(..) => true,
-            Self::Binary(Operator::Divide, _) => false,
+            Self::Binary(Operator::Divide, _) | Self::Extreme { .. } => false,
             Self::Binary(_, both) | Self::Power(both) => both.iter().all(Self::is_whole),
         }
     }
@@ -122,7 +137,7 @@ impl Formula {
     /// Whether it drops a fraction anywhere.
     pub fn cuts(&self) -> bool {
         match self {
-            Self::Constant(_) | Self::Input { .. } => false,
+            Self::Constant(_) | Self::Input { .. } | Self::Extreme { .. } => false,
             Self::Negate(it) | Self::Abs(it) => it.cuts(),
             Self::Round(..) | Self::Binary(Operator::Modulo, _) => true,
             Self::Binary(_, both) | Self::Power(both) => both.iter().any(Self::cuts),

@@ -1,5 +1,6 @@
 //! A fraction of any size, for arithmetic that SQL would do in doubles.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use datafusion::logical_expr::Operator;
@@ -44,6 +45,10 @@ impl Ratio {
 
     pub fn is_whole(&self) -> bool {
         (&self.0 % &self.1).is_zero()
+    }
+
+    pub fn compare(&self, other: &Self) -> Ordering {
+        (&self.0 * &other.1).cmp(&(&other.0 * &self.1))
     }
 
     pub fn negated(self) -> Self {

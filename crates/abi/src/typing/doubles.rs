@@ -7,8 +7,9 @@ use std::mem::take;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Expr, Operator, cast, lit};
+use datafusion::logical_expr::{Expr, Operator, cast, lit, when};
 
+use super::implicit;
 use super::kind::Kind;
 use super::operand::Operand;
 use super::scope::{Scope, constant_text, passes_on};
@@ -88,6 +89,51 @@ impl Reader<'_, '_> {
         Formula::Input { at: self.inputs.len() - 1, is_whole }
     }
 
+    /// Takes a choice among doubles and wider numbers, which SQL would round before it chooses.
+    fn choice(&mut self, expr: &Expr) -> Option<Formula> {
+        let scope = self.scope;
+        let digits = |value: &Expr| match scope.data_type(value) {
+            DataType::Float64 => {
+                let mut reader = Reader { scope, inputs: Vec::new(), is_wide: false };
+                let formula = reader.formula(value);
+                let is_rounded = reader.inputs.iter().any(|it| scope.kind(it) == Kind::Rounded);
+                (!is_rounded)
+                    .then(|| formula.call(DataType::Utf8View, value.clone(), reader.inputs))
+            }
+            ty => (ty.is_integer() || ty.is_decimal() || ty.is_null())
+                .then(|| cast(value.clone(), DataType::Utf8View)),
+        };
+        let chosen = match expr {
+            Expr::Case(case) => {
+                let mut case = case.clone();
+                let results = case.when_then_expr.iter_mut().map(|(_, result)| result);
+                for result in results.chain(&mut case.else_expr) {
+                    **result = digits(result)?;
+                }
+                Expr::Case(case)
+            }
+            Expr::ScalarFunction(call) => {
+                let all = call.args.iter().map(digits).collect::<Option<Vec<_>>>()?;
+                match call.name() {
+                    "coalesce" => call.func.call(all),
+                    // It is null wherever the double is.
+                    "nullif" => {
+                        when(expr.clone().is_not_null(), all.into_iter().next()?).end().ok()?
+                    }
+                    name @ ("least" | "greatest") => {
+                        let all = all.into_iter().map(|it| self.input(it, false)).collect();
+                        let double =
+                            self.input(cast(expr.clone(), DataType::Utf8View), false).into();
+                        return Some(Formula::Extreme { is_least: name == "least", double, all });
+                    }
+                    _ => return None,
+                }
+            }
+            _ => return None,
+        };
+        Some(self.input(chosen, false))
+    }
+
     fn step(&mut self, expr: &Expr, ty: &DataType) -> Option<Formula> {
         use Operator::{Divide, Minus, Modulo, Multiply, Plus};
         if let Some(value) = expr.as_literal() {
@@ -101,6 +147,9 @@ impl Reader<'_, '_> {
             if !is_constant || is_quotient || matches!(expr, Expr::Cast(_)) {
                 return None;
             }
+        }
+        if implicit::rounding(expr, self.scope) == Kind::Rounded {
+            return self.choice(expr);
         }
         if let Some((_, [double, ..])) = call_of::<Exact>(expr) {
             return Some(self.formula(double));

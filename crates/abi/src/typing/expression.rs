@@ -204,7 +204,11 @@ fn compare_with_rows(
     };
     let mut values = values.iter_mut();
     rows.subquery = project(Arc::clone(&rows.subquery), &kinds, |column| match values.next() {
-        Some(value) => compare(&mut [Operand::new(value, scope), column], test),
+        Some(value) => {
+            let mut both = [Operand::new(value, scope), column];
+            implicit::check_compared(&mut both, scope)?;
+            compare(&mut both, test)
+        }
         None => Ok(()),
     })?;
     Ok(())
@@ -250,7 +254,13 @@ fn cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
         return if is_plain_text { Ok(()) } else { refusal(cause, hint) };
     }
     let reads_digits = has_leaf(&from, is_text) && has_leaf(to, DataType::is_numeric);
-    let form = if reads_digits { text::before_cast(value, scope)? } else { Form::Cast };
+    let form = match reads_digits {
+        true => {
+            let kind = scope.kind(value);
+            text::before_cast(value, &kind, scope)?
+        }
+        false => Form::Cast,
+    };
     if has_leaf(&from, is_bytes) && (to.is_numeric() || has_leaf(to, is_text)) {
         let mut operand = Operand::new(value, scope);
         let target = if to.is_floating() { Target::Double } else { Target::Text };
@@ -436,7 +446,10 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
         {
             search([&mut map_keys(map.clone()), key].map(|it| Operand::new(it, scope)), true)?;
             // `get_field` takes only a constant of the keys' very type.
-            let found = map_extract(map.clone(), key.clone());
+            let mut found = map_extract(map.clone(), key.clone());
+            if name == "get_field" && scope.exact.is_none() {
+                implicit::check_digits(&mut found, scope)?;
+            }
             return Ok(Some(if name == "get_field" {
                 array_element(found, lit(1_i64))
             } else {

@@ -5,11 +5,12 @@ use datafusion::common::utils::base_type;
 use datafusion::error::Result;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Union};
+use datafusion::logical_expr::{Case, Expr, ExprSchemable, LogicalPlan, Union};
 
 use super::doubles::is_exact_constant;
 use super::expression::{digits, read_digits, test};
 use super::kind::Kind;
+use super::operand::Operand;
 use super::scope::{Scope, constant_text, passes_on};
 use super::text;
 use crate::bytes::{has_leaf, is_text};
@@ -17,44 +18,70 @@ use crate::reading::Form;
 
 /// Has the text in `expr` that will be taken for a number fail, where it may be hex.
 pub fn check_digits(expr: &mut Expr, scope: &Scope) -> Result<()> {
-    let is_nested = |it: &Expr| scope.data_type(it).is_nested();
-    let mut compared = match expr {
+    let compared = match expr {
         // The digits of a date or a time are decimal, as in `20241001`.
         Expr::ScalarFunction(call) if !matches!(call.name(), "make_date" | "make_time") => {
             let types = taken_types(call, is_text, scope);
             let mut arguments = call.args.iter_mut().zip(&types);
-            return arguments.try_for_each(|(value, to)| before_cast(value, to, scope));
+            return arguments.try_for_each(|(value, to)| {
+                let (from, kind) = (scope.data_type(value), |it: &Expr| scope.kind(it));
+                before_cast(value, (&from, to), kind, scope)
+            });
         }
-        // A comparison of plain values reads their digits itself.
-        Expr::BinaryExpr(it) if test(it.op).is_some() && is_nested(&it.left) => {
-            vec![&mut *it.left, &mut it.right]
-        }
-        Expr::InList(it) if is_nested(&it.expr) => {
-            [&mut *it.expr].into_iter().chain(&mut it.list).collect()
+        Expr::BinaryExpr(it) if test(it.op).is_some() => vec![&mut *it.left, &mut it.right],
+        Expr::Between(it) => vec![&mut *it.expr, &mut it.low, &mut it.high],
+        Expr::InList(it) => [&mut *it.expr].into_iter().chain(&mut it.list).collect(),
+        Expr::Case(Case { expr: Some(value), when_then_expr, .. }) => {
+            let tests = when_then_expr.iter_mut().map(|(when, _)| &mut **when);
+            [&mut **value].into_iter().chain(tests).collect()
         }
         _ => return Ok(()),
     };
-    let types = Vec::from_iter(compared.iter().map(|it| scope.data_type(it)));
-    for value in &mut compared {
-        let from = scope.data_type(value);
-        if let Some(to) = types.iter().find(|to| digits(&Form::Cast).reaches(&from, to)) {
-            before_cast(value, to, scope)?;
+    if !scope.data_type(compared[0]).is_nested() {
+        return Ok(());
+    }
+    check_compared(
+        &mut Vec::from_iter(compared.into_iter().map(|it| Operand::new(it, scope))),
+        scope,
+    )
+}
+
+/// The same for lists, structs and maps that are compared. A comparison of plain values reads their digits itself.
+pub fn check_compared(operands: &mut [Operand], scope: &Scope) -> Result<()> {
+    if scope.exact.is_none() && operands.iter().any(|it| it.ty.is_nested()) {
+        check_keys(operands, scope)
+    } else {
+        Ok(())
+    }
+}
+
+/// The same for values of any type, which the planner will cast to one.
+pub fn check_keys(operands: &mut [Operand], scope: &Scope) -> Result<()> {
+    let types = Vec::from_iter(operands.iter().filter(|it| !it.is_exact).map(|it| it.ty.clone()));
+    for Operand { expr, kind, ty, .. } in operands {
+        if let Some(to) = types.iter().find(|to| digits(&Form::Cast).reaches(ty, to)) {
+            before_cast(expr, (ty, to), |_| kind.clone(), scope)?;
         }
     }
     Ok(())
 }
 
 /// The planner reads any digits as decimal, so even a word that a written cast takes for hex must fail.
-fn before_cast(value: &mut Expr, to: &DataType, scope: &Scope) -> Result<()> {
-    let from = scope.data_type(value);
-    if !digits(&Form::Cast).reaches(&from, to)
-        || constant_text(value).is_some()
-        || scope.kind(value).is_of_numbers()
-    {
+fn before_cast(
+    value: &mut Expr,
+    (from, to): (&DataType, &DataType),
+    kind: impl FnOnce(&Expr) -> Kind,
+    scope: &Scope,
+) -> Result<()> {
+    if !digits(&Form::Cast).reaches(from, to) || constant_text(value).is_some() {
         return Ok(());
     }
-    let is_cast = text::before_cast(value, scope)?.takes_decimals();
-    read_digits(value, &from, to, Form::Doubted { is_cast })
+    let kind = kind(value);
+    if kind.is_of_numbers() {
+        return Ok(());
+    }
+    let is_cast = text::before_cast(value, &kind, scope)?.takes_decimals();
+    read_digits(value, from, to, Form::Doubted { is_cast })
 }
 
 /// The types that a call will give its arguments. Empty, unless one of them has a value that passes `test`.

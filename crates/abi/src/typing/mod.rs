@@ -250,10 +250,9 @@ fn resolve_keys(plan: &mut LogicalPlan, scope: &Scope) -> Result<()> {
             let sides = [&mut condition.left, &mut condition.right];
             compare(&mut sides.map(|it| Operand::new(it, scope)), Test::Order)?;
             for (left, right) in &mut join.on {
-                compare(
-                    &mut [&mut *left, right].map(|it| Operand::new(it, scope)),
-                    Test::Equality,
-                )?;
+                let mut keys = [&mut *left, right].map(|it| Operand::new(it, scope));
+                implicit::check_compared(&mut keys, scope)?;
+                compare(&mut keys, Test::Equality)?;
                 if left.try_as_col().and(right.try_as_col()).is_none() {
                     join.join_constraint = JoinConstraint::On;
                 }
@@ -280,11 +279,11 @@ fn resolve_keys(plan: &mut LogicalPlan, scope: &Scope) -> Result<()> {
         let mut operands: Vec<_> =
             keys.iter_mut().zip(&sides).map(|(key, side)| Operand::new(key, side)).collect();
         let is_text_pair = operands.iter().all(|it| is_text(&it.ty));
-        if !is_text_pair && !operands.iter().any(|it| is_bytes(&it.ty) || it.ty.is_nested()) {
-            continue;
-        }
         let are_numbers = operands.iter().all(Operand::is_number);
-        compare(&mut operands, Test::Equality)?;
+        implicit::check_keys(&mut operands, scope)?;
+        if is_text_pair || operands.iter().any(|it| is_bytes(&it.ty) || it.ty.is_nested()) {
+            compare(&mut operands, Test::Equality)?;
+        }
         if keys != [left.clone(), right.clone()] {
             if are_numbers {
                 let cause = format!("the two sides of `{}` differ in type", shown(left));

@@ -199,8 +199,7 @@ fn says_its_base(text: &Expr) -> bool {
 
 /// Takes what is cast to a number, and gives the form to read it in. A whole text is read as decimal
 /// there, as in all SQL. A piece is, only once it is known not to have come out of hex.
-pub fn before_cast(value: &mut Expr, scope: &Scope) -> Result<Form> {
-    let kind = scope.kind(value);
+pub fn before_cast(value: &mut Expr, kind: &Kind, scope: &Scope) -> Result<Form> {
     if kind.has(|it| *it == Kind::BareHex) {
         let value = shown(value);
         let cause =

@@ -299,20 +299,58 @@ async fn a_word_of_zeros_and_the_digits_of_a_date_raise_no_doubt() {
 }
 
 #[tokio::test]
-async fn known_issue_hex_digits_are_decimal_as_a_maps_key_and_in_some_tests_of_lists() {
+async fn a_maps_key_and_each_test_of_lists_take_no_hex_for_decimal() {
     let session = session();
-    session.register_batch("calls", query(&session, "SELECT '0x12' AS data").await).unwrap();
-    for test in
-        ["map([12], [true])[right(data, 2)]", "CASE [right(data, 2)] WHEN [12] THEN true END"]
-    {
-        assert_eq!(answer(&session, &format!("SELECT {test} FROM calls")).await, "true");
+    let calls = "SELECT '0x12' AS data, '18' AS whole, '2018-10-01' AS day";
+    session.register_batch("calls", query(&session, calls).await).unwrap();
+    let mut faults = Vec::new();
+    for test in [
+        "map([18], [true])[#]",
+        "map_extract(map([18], [true]), #)[1]",
+        "CASE [#] WHEN [18] THEN true END",
+        "CASE [18] WHEN [#] THEN true END",
+        "CASE named_struct('a', #) WHEN named_struct('a', 18) THEN true END",
+        "[#] BETWEEN [18] AND [18]",
+        "[#] IN ([18], [19])",
+        "[#] IN (SELECT [18])",
+        "[18] IN (SELECT [#] FROM calls)",
+        "[18] = ANY (SELECT [#] FROM calls)",
+        "[#] >= ALL (SELECT [18])",
+        "# IN (SELECT 18)",
+        "18 IN (SELECT # FROM calls)",
+        "(SELECT max(k) = 18 FROM (SELECT # AS k FROM calls) a FULL JOIN (SELECT 18 AS k) b USING (k))",
+        "(SELECT count(*) = 0 FROM (SELECT # FROM calls EXCEPT SELECT 18))",
+        "(SELECT count(*) = 1 FROM (SELECT [#] AS k FROM calls) a JOIN (SELECT [18] AS k) b USING (k))",
+        "(SELECT count(*) = 1 FROM (SELECT # AS k FROM calls) a JOIN (SELECT 18 AS k) b USING (k))",
+        "(SELECT count(*) = 1 FROM (SELECT [#] FROM calls INTERSECT SELECT [18]))",
+        "(SELECT count(*) = 1 FROM (SELECT # FROM calls INTERSECT SELECT 18))",
+        "(CASE WHEN data <> '' THEN [#] ELSE [0] END)[1] = 18",
+        "(SELECT bool_or(k[1] = 18) FROM (SELECT [#] AS k FROM calls UNION ALL SELECT [0]))",
+    ] {
+        for text in ["right(data, 2)", "('0x' || right(data, 2))", "('+' || whole)"] {
+            let sql = format!("SELECT {} FROM calls", test.replace('#', text));
+            let got = answer(&session, &sql).await;
+            let is_right = match text.starts_with("right") {
+                true => got.contains("a decimal or a hex"),
+                false => got == "true",
+            };
+            faults.extend((!is_right).then(|| format!("{sql}: {got:.150}")));
+        }
+    }
+    assert!(faults.is_empty(), "{faults:#?}");
+    for test in ["map([18], [true])[#]", "[#] IN (SELECT [18])", "coalesce(#, 0) = 18"] {
+        for text in ["whole", "substr(day, 3, 2)"] {
+            let sql = format!("SELECT {} FROM calls", test.replace('#', text));
+            assert_eq!(answer(&session, &sql).await, "true", "{sql}");
+        }
     }
 }
 
 #[tokio::test]
-async fn an_integer_that_is_chosen_among_doubles_is_not_taken_for_exact() {
+async fn an_integer_that_is_chosen_among_doubles_keeps_its_digits_or_fails() {
     let session = session();
-    let fees = "SELECT 1234567890123456789 AS wei, 1152921504606846976::DOUBLE AS stored";
+    let fees = "SELECT 1234567890123456789 AS wei, 1152921504606846976::DOUBLE AS stored, \
+                'inf'::DOUBLE AS endless";
     session.register_batch("fees", query(&session, fees).await).unwrap();
     let united = |a: &str, b: &str| {
         format!("(SELECT max(x) FROM (SELECT {a} AS x FROM fees UNION ALL SELECT {b}) u)")
@@ -323,19 +361,44 @@ async fn an_integer_that_is_chosen_among_doubles_is_not_taken_for_exact() {
         "nullif(wei, 0.5)",
         "CASE WHEN wei > 0 THEN wei ELSE 0.0 END",
         "CASE WHEN wei < 0 THEN 0.0 ELSE wei END",
+        "least(1234567890123456789, 5e18)",
+        "greatest(wei, stored, NULL, wei - 1)",
+        "least(wei + 1, wei, endless)",
+        "coalesce(NULL::DOUBLE, least(wei, 5e18), stored)",
+        "coalesce(wei - 1, 0.0) + 1",
+    ] {
+        let got = answer(&session, &format!("SELECT to_uint256({value})::TEXT FROM fees")).await;
+        assert_eq!(got, "1234567890123456789", "{value}");
+    }
+    for (test, expected) in [
+        ("to_uint256(wei) = coalesce(wei, 0.0)", "true"),
+        ("to_uint256(wei) > least(wei - 1, 5e18)", "true"),
+        ("to_uint256(wei) < greatest(wei, endless)", "true"),
+        ("to_uint256(wei) < greatest(wei, endless) - 1", "true"),
+        ("to_uint256(wei) < wei / greatest(wei, endless) + wei + 1", "true"),
+        ("to_uint256(0) = wei / greatest(wei, endless)", "true"),
+        ("to_uint256(nullif(wei, wei::DOUBLE)) IS NULL", "true"),
+    ] {
+        assert_eq!(answer(&session, &format!("SELECT {test} FROM fees")).await, expected, "{test}");
+    }
+    for value in [
+        "coalesce(NULL::BIGINT + wei, exp(wei % 100 / 2))",
         "array_append([0.5], wei)[2]",
         "coalesce(wei::TEXT, 0.5)",
         "coalesce(named_struct('a', wei), named_struct('a', 0.5))['a']",
-        "least(1234567890123456789, 5e18)",
         &united("wei", "0.5"),
     ] {
         let got = answer(&session, &format!("SELECT to_uint256({value})::TEXT FROM fees")).await;
         assert!(got.contains("may have been rounded"), "{value}: {got}");
     }
     // A stored double counts by its own value.
-    for value in
-        ["coalesce(stored, 0)", "nullif(stored, wei)", "[stored][wei % 2]", &united("stored", "0")]
-    {
+    for value in [
+        "coalesce(stored, 0)",
+        "coalesce(stored, wei)",
+        "nullif(stored, wei)",
+        "[stored][wei % 2]",
+        &united("stored", "0"),
+    ] {
         let got = answer(&session, &format!("SELECT to_uint256({value})::TEXT FROM fees")).await;
         assert_eq!(got, "1152921504606846976", "{value}");
     }
