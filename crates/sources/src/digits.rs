@@ -55,7 +55,8 @@ impl Blanks {
     }
 }
 
-/// Marks the columns of hex in a source's next version, and leaves no other kind that it claims.
+/// Marks the columns of hex in a source's next version, and leaves no other kind that it claims, but the type of
+/// a lookup's numbers.
 pub async fn mark_hex(
     access: &StoreAccess,
     import: &mut Import,
@@ -64,9 +65,14 @@ pub async fn mark_hex(
 ) -> anyhow::Result<()> {
     let new = new_files(import, previous);
     let kept = previous.filter(|_| new.len() < import.listing.files.len());
+    let is_lookup = import.is_lookup();
+    let is_word = |kind: &ColumnKind| matches!(kind, ColumnKind::Uint256 | ColumnKind::Int256);
     for column in &mut import.columns {
         let earlier = kept.and_then(|it| find(&it.columns, &column.name)?.kind);
-        column.kind = earlier.filter(|it| *it != ColumnKind::DecimalText);
+        let has_bytes = column.ty.parse().is_ok_and(|it: DataType| it.is_binary());
+        let declared = column.kind.filter(|it| is_lookup && has_bytes && is_word(it));
+        column.kind =
+            declared.or(earlier.filter(|it| *it != ColumnKind::DecimalText && !is_word(it)));
     }
     let unmarked = import.columns.iter().filter(|it| it.kind.is_none()).cloned().collect();
     let schema = rebundle_columnar::scan_schema(&Columns::Imported(unmarked))?;

@@ -23,7 +23,7 @@ use itertools::Itertools;
 use rebundle_model::api::drafts::{Draft, DraftOptions, DraftRequest};
 use rebundle_model::api::tables::{Import, ImportFlags, TableSummary, Tip};
 use rebundle_model::layout::UploadKey;
-use rebundle_model::schema::CsvType;
+use rebundle_model::schema::{ColumnKind, CsvType};
 use rebundle_model::table::{NO_BLOCK_COLUMN, SourceFile};
 use rebundle_model::{BlockRange, BlockSet, Problem, ProblemKind, TableName, size};
 use rebundle_sources::checksums::Recorded;
@@ -58,6 +58,8 @@ pub struct ImportOptions {
     pub only: Option<String>,
     /// What the columns of a lookup's CSV files hold, by their names.
     pub types: BTreeMap<String, CsvType>,
+    /// The binary columns of a lookup that hold 256-bit numbers.
+    pub words: BTreeMap<String, ColumnKind>,
     /// That of a Delta table's partition times, where its files name none.
     pub partition_zone: Option<String>,
     pub draft: DraftOptions,
@@ -359,6 +361,7 @@ async fn attempt(
     cut.iter().for_each(|it| it.note_originals(&mut import.listing.files));
     for column in &mut import.columns {
         column.csv_type = chosen.get(&column.name).copied().or(column.csv_type);
+        column.kind = given.words.get(&column.name).copied().or(column.kind);
     }
     import.listing.files.extend(copies);
     import.listing.passed_over = passed_over;

@@ -199,7 +199,8 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         ..Default::default()
     };
     let (types, partition_zone) = (args.types.into_iter().flatten().collect(), args.partition_zone);
-    let options = ImportOptions { location, only, types, partition_zone, draft, choice: None };
+    let options =
+        ImportOptions { location, only, types, partition_zone, draft, ..Default::default() };
     if args.following.follow {
         return following::follow(global, name, options, args.following).await;
     }

@@ -121,10 +121,8 @@ fn a_key_is_checked_where_it_must_be_unique_and_a_comment_mends_one_that_cannot_
     }
 }
 
-#[test]
-fn a_seed_takes_the_types_of_its_warehouse() {
-    let cluster = shop();
-    let types = json!({"fee": "numeric", "code": "char(2)", "supply": "ubigint"});
+/// The shop's manifest, with the seed `dex.own`.
+fn with_own_seed(cluster: &Cluster, types: &Value, rows: &str) -> Value {
     let node = json!({
         "resource_type": "seed", "original_file_path": "seeds/own.csv", "schema": "dex", "alias": "own",
         "config": {"enabled": true, "materialized": "seed", "column_types": types},
@@ -132,7 +130,38 @@ fn a_seed_takes_the_types_of_its_warehouse() {
     let text = fs::read_to_string(cluster.path("shop/full/manifest.json")).unwrap();
     let mut manifest: Value = serde_json::from_str(&text).unwrap();
     manifest["nodes"]["seed.shop.own"] = node;
-    cluster.write("shop/seeds/own.csv", "fee,code,supply\n1.5,07,5\n");
+    cluster.write("shop/seeds/own.csv", rows);
+    manifest
+}
+
+#[test]
+fn a_seed_holds_integers_beyond_a_bigint() {
+    let cluster = shop();
+    let most = "115792089237316195423570985008687907853269984665640564039457584007913129639935";
+    let big = "100000000000000000001";
+    let types = json!({"cap": "uint256", "debt": "INT256", "supply": "hugeint"});
+    let rows =
+        format!("cap,debt,supply,plain,wide\n{most},-{big},{big},{big},{most}\n0,7,1,1,1\n,,,,\n");
+    cluster.write("shop/full/manifest.json", with_own_seed(&cluster, &types, &rows).to_string());
+    for _ in 0..2 {
+        apply(&cluster, "late").exits(0);
+    }
+    let all = "cap::text a, debt::text b, supply, plain, wide";
+    let found = cluster
+        .ok(&format!("query --csv 'select {all} from dex.own order by cap desc nulls last'"));
+    assert_eq!(Vec::from_iter(found.stdout.lines().skip(1)), Vec::from_iter(rows.lines().skip(1)));
+
+    let sql = "select cast(debt / 2 as varchar) as half from dex.own where cap > 0";
+    cluster.write("f.sql", sql);
+    cluster.ok("run f.sql --into halves --dialect trino");
+    assert_eq!(cluster.rows("halves", &["half"]), [["-50000000000000000000"]]);
+}
+
+#[test]
+fn a_seed_takes_the_types_of_its_warehouse() {
+    let cluster = shop();
+    let types = json!({"fee": "numeric", "code": "char(2)", "supply": "ubigint"});
+    let mut manifest = with_own_seed(&cluster, &types, "fee,code,supply\n1.5,07,5\n");
     for (adapter, row) in [("duckdb", "1.500,07,5"), ("trino", "2,07,5")] {
         manifest["metadata"]["adapter_type"] = adapter.into();
         cluster.write("shop/full/manifest.json", manifest.to_string());

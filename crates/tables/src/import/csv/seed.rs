@@ -5,14 +5,16 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, BinaryArray, RecordBatch, StringArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, TimeUnit};
 use chrono::{NaiveDate, NaiveDateTime};
 use itertools::Itertools;
+use num_bigint::BigInt;
 use parquet::arrow::ArrowWriter;
 use rebundle_model::Problem;
 use rebundle_model::api::tables::ImportFlags;
+use rebundle_model::schema::ColumnKind;
 use rebundle_model::table::NO_BLOCK_COLUMN;
 use regex::Regex;
 use tempfile::TempDir;
@@ -39,16 +41,17 @@ impl Seed {
         delimiter: &str,
         declared: &BTreeMap<String, String>,
     ) -> Result<Self, Problem> {
-        let mut columns = Vec::new();
+        let (mut columns, mut options) = (Vec::new(), ImportOptions::default());
         for (name, texts) in read_columns(file, delimiter)? {
-            let column = typed(&texts, declared.get(&name).map(String::as_str)).map_err(|cause| {
+            let declared = declared.get(&name).map(String::as_str);
+            options.words.extend(declared.and_then(word_kind).map(|it| (name.clone(), it)));
+            let column = typed(&texts, declared).map_err(|cause| {
                 Problem::invalid(format!("its column `{name:.MAX_SHOWN_CHARS$}` {cause}")).hint(
                     "mend the value, or make the column a `varchar` in the seed's `column_types`, and cast it in the model",
                 )
             })?;
             columns.push((name, column));
         }
-        let mut options = ImportOptions::default();
         let bytes = columns.iter().filter(|(_, it)| it.data_type().is_binary());
         options.draft.raw_bytes = bytes.map(|(name, _)| name.clone()).collect();
         options.draft.block_column = Some(NO_BLOCK_COLUMN.into());
@@ -106,25 +109,60 @@ fn read_columns(file: &Path, delimiter: &str) -> Result<Vec<(String, StringArray
 }
 
 fn typed(texts: &StringArray, declared: Option<&str>) -> Result<ArrayRef, String> {
+    let kind = declared.and_then(word_kind);
     let ty = match declared {
+        Some(_) if kind.is_some() => DataType::Binary,
         Some(name) => parse_type(name, texts)
             .ok_or(format!("is declared `{name}`, which a seed cannot hold here"))?,
         None => inferred(texts),
     };
-    convert(texts, &ty).ok_or_else(|| {
-        let is_unfit = |row: &usize| convert(&texts.slice(*row, 1), &ty).is_none();
+    let read = |texts: &StringArray| match kind {
+        Some(kind) => words(texts, kind == ColumnKind::Int256),
+        None => convert(texts, &ty),
+    };
+    read(texts).ok_or_else(|| {
+        let is_unfit = |row: &usize| read(&texts.slice(*row, 1)).is_none();
         let value = texts.value((0..).find(is_unfit).expect("one of them did not fit"));
         let name = declared.map_or_else(|| ty.to_string(), str::to_owned);
         format!("is `{name}`, which cannot hold `{value:.MAX_SHOWN_CHARS$}` here")
     })
 }
 
+fn word_kind(declared: &str) -> Option<ColumnKind> {
+    match &*declared.trim().to_lowercase() {
+        "uint256" => Some(ColumnKind::Uint256),
+        "int256" => Some(ColumnKind::Int256),
+        _ => None,
+    }
+}
+
+/// None unless each is a whole number that a word holds.
+fn words(texts: &StringArray, signed: bool) -> Option<ArrayRef> {
+    let all = BigInt::from(1) << 256_u32;
+    let least = if signed { -(&all >> 1_u32) } else { BigInt::ZERO };
+    let range = least.clone()..least + &all;
+    let word = |text: &str| {
+        let value = whole(text.trim())?.parse::<BigInt>().ok().filter(|it| range.contains(it))?;
+        // The added bit keeps the leading zeros, and makes a negative number its complement.
+        Some((value + (&all << 1_u32)).to_bytes_be().1.split_off(1))
+    };
+    let words = texts.iter().map(|it| it.map_or(Some(None), |it| word(it).map(Some)));
+    Some(Arc::new(words.collect::<Option<BinaryArray>>()?))
+}
+
+/// A `BIGINT` if that holds them all, since only that divides as an integer does.
+fn integer_type(texts: &StringArray) -> Option<DataType> {
+    [DataType::Int64, DataType::Decimal128(38, 0)].into_iter().find(|ty| {
+        texts.iter().flatten().all(|it| whole(it.trim()).is_some()) && convert(texts, ty).is_some()
+    })
+}
+
 /// The first of dbt's types that all values have.
 fn inferred(texts: &StringArray) -> DataType {
     let all = |has: &dyn Fn(&str) -> bool| texts.iter().flatten().map(str::trim).all(has);
-    let is_whole = |it: String| !it.split_once('.').is_some_and(|it| it.1.contains(|it| it != '0'));
-    if all(&|it| number(it).is_some_and(|it| !is_not_finite(&it) && is_whole(it))) {
-        DataType::Int64
+    if all(&|it| whole(it).is_some()) {
+        // As in any CSV, wider ones stay digits, which `to_uint256` reads.
+        integer_type(texts).unwrap_or(DataType::Utf8)
     } else if all(&|it| number(it).is_some()) {
         DataType::Float64
     } else if all(&|it| date(it).is_some()) {
@@ -161,9 +199,10 @@ fn parse_type(name: &str, texts: &StringArray) -> Option<DataType> {
         ("tinyint", "") => DataType::Int8,
         ("smallint" | "int2", "") => DataType::Int16,
         ("integer" | "int" | "int4", "") => DataType::Int32,
-        // An import has no wider type that divides as an integer does.
-        ("bigint" | "long" | "int8" | "int64" | "hugeint" | "uint256" | "int256", "")
-        | ("utinyint" | "usmallint" | "uinteger" | "ubigint" | "uhugeint", "") => DataType::Int64,
+        ("bigint" | "long" | "int8" | "int64" | "utinyint" | "usmallint" | "uinteger", "") => {
+            DataType::Int64
+        }
+        ("ubigint" | "hugeint" | "uhugeint", "") => integer_type(texts).unwrap_or(DataType::Int64),
         ("real" | "float4", "") => DataType::Float32,
         ("double", "" | "precision") | ("float" | "float8" | "float64", "") => DataType::Float64,
         ("decimal" | "numeric", "") => {
@@ -189,13 +228,7 @@ fn convert(texts: &StringArray, ty: &DataType) -> Option<ArrayRef> {
     };
     match ty {
         DataType::Utf8 => Some(Arc::new(texts.clone())),
-        _ if ty.is_integer() => {
-            let whole = |it: String| match it.split_once('.') {
-                Some((whole, zeros)) if !zeros.contains(|it| it != '0') => whole.into(),
-                _ => it,
-            };
-            types::convert(&respelt(&|it| number(it).map(whole))?, ty)
-        }
+        _ if ty.is_integer() => types::convert(&respelt(&whole)?, ty),
         _ if ty.is_numeric() => {
             let or_fail = CastOptions { safe: false, ..CastOptions::default() };
             cast_with_options(&respelt(&number)?, ty, &or_fail).ok()
@@ -232,6 +265,13 @@ fn number(text: &str) -> Option<String> {
         |at, or| parts.get(at).map(|it| it.as_str()).filter(|it| !it.is_empty()).unwrap_or(or);
     let plain = format!("{sign}{}.{}{}", part(1, "0"), part(2, "0"), part(3, ""));
     Some(Number::parse(&plain)?.plain().into_owned())
+}
+
+/// The digits of a [`number`] that has no fraction.
+fn whole(text: &str) -> Option<String> {
+    let number = number(text).filter(|it| !is_not_finite(it))?;
+    let (whole, fraction) = number.split_once('.').unwrap_or((&number, ""));
+    fraction.bytes().all(|it| it == b'0').then(|| whole.into())
 }
 
 fn date(text: &str) -> Option<NaiveDate> {
@@ -281,10 +321,14 @@ mod tests {
             ("1.005", "decimal(10, 2)", Ok("Decimal128(10, 2): 1.01")),
             ("0xAb", "varbinary", Ok("Binary: ab")),
             ("2024-01-05", "timestamp(3)", Ok("Timestamp(µs): 2024-01-05T00:00:00")),
-            ("12", "uint256", Ok("Int64: 12")),
+            ("12", "hugeint", Ok("Int64: 12")),
+            ("1e19", "ubigint", Ok("Decimal128(38, 0): 10000000000000000000")),
+            ("1.5", "hugeint", Err("cannot hold `1.5`")),
             ("1.5", "bigint", Err("cannot hold `1.5`")),
             ("300", "tinyint", Err("cannot hold `300`")),
-            ("100000000000000000000", "uint256", Err("cannot hold")),
+            ("-1", "uint256", Err("cannot hold")),
+            ("6e76", "int256", Err("cannot hold")),
+            ("2e77", "uint256", Err("cannot hold")),
             ("2024-01-05 03:00:00+02:00", "timestamp", Err("cannot hold")),
             ("[]", "array(varchar)", Err("is declared `array(varchar)`")),
         ] {
