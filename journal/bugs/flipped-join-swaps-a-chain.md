@@ -10,4 +10,4 @@
 
 **Tests:** `a_flipped_join_needs_the_option_once_and_not_again_below`.
 
-**Cost:** A function of two chains has them checked a second time at its submit, once its plan is known. A Python function has no plan, so its flip is not seen.
+**Cost:** A function of two chains has them checked a second time at its submit, once its plan is known. Python functions were [mended later](python-source-flips-a-join.md).

@@ -22,6 +22,10 @@ pub struct Flow {
     /// The sources whose rows its own are, for each arm of a union. An inner join's are of both sides,
     /// and a `LEFT JOIN`'s of one. It is empty if that is not known.
     pub bases: BTreeSet<BTreeSet<usize>>,
+    /// For a Python function, the bases of its `SOURCE`. They show which chain it is meant to have, but are no
+    /// proof of what it returns.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub picks: BTreeSet<BTreeSet<usize>>,
     /// The pairs of sources whose rows come together in a join, a group, a window or a limit. A source may
     /// meet itself.
     #[serde(default)]
@@ -151,6 +155,7 @@ impl Flow {
             rows: all(),
             repeats: BTreeSet::new(),
             bases: BTreeSet::new(),
+            picks: BTreeSet::new(),
             only_grows: false,
             proof: None,
             meetings: (0..sources).flat_map(|b| (0..=b).map(move |a| (a, b))).collect(),

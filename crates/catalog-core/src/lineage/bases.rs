@@ -34,16 +34,20 @@ pub(crate) fn record(
     let RunInput { sources, bundles, .. } = input;
     let read: Vec<_> = sources.iter().map(|it| Arms::of(it, bundles)).try_collect()?;
     let rows = read.iter().map(|it| BTreeSet::from_iter(it.bases.keys().flatten().copied()));
-    let (rows, mut all) = (rows.collect_vec(), Arms::default());
-    for arm in flow.arms(read.len()) {
-        for &source in &arm {
+    let rows = rows.collect_vec();
+    let through = |arms: &BTreeSet<BTreeSet<usize>>| {
+        let mut all = Arms::default();
+        for (arm, &source) in arms.iter().flat_map(|arm| arm.iter().map(move |it| (arm, it))) {
             // An arm of one source is still an arm after a join, and its rows may then be the others' too.
             let others = arm.iter().filter(|it| **it != source).flat_map(|it| &rows[*it]);
             let (others, Arms { bases, blends }) = (others.copied().collect(), &read[source]);
             bases.iter().for_each(|(group, its)| unite(&mut all.bases, group | &others, its));
             blends.iter().for_each(|(blend, its)| unite(&mut all.blends, blend.clone(), its));
         }
-    }
+        all
+    };
+    let mut all = through(&flow.arms(read.len()));
+    behind.picks = Vec::from_iter(through(&flow.picks).bases);
     for (a, b) in flow.blends(&target.block_column) {
         if rows[a].is_disjoint(&rows[b]) && [a, b].iter().all(|it| sources[*it].id() != target.id) {
             let sides = vec![rows[a].clone(), rows[b].clone()];
@@ -59,8 +63,20 @@ pub(crate) fn givers<'a>(
     tables: impl IntoIterator<Item = &'a Pinned<'a>>,
     bundles: &BundleSet,
 ) -> Result<BTreeSet<TableId>> {
-    let each = tables.into_iter().unique_by(|it| it.pin()).map(|it| Arms::of(it, bundles));
-    each.map_ok(|it| it.bases.into_keys().flatten()).flatten_ok().collect()
+    let mut all = BTreeSet::new();
+    for table in tables.into_iter().unique_by(|it| it.pin()) {
+        all.extend(table.table.is_import().then(|| table.id()));
+        for (behind, made) in table.made(bundles)? {
+            let arms = meant(&behind).into_iter().filter(|(_, its)| its.intersects(&made));
+            all.extend(arms.flat_map(|(group, _)| group));
+        }
+    }
+    Ok(all)
+}
+
+/// As [`of`], but a Python function counts as its `SOURCE`. That is only fit to refuse a change of chains.
+pub(crate) fn meant(run: &Provenance) -> Vec<(BTreeSet<TableId>, BundleSet)> {
+    if run.picks.is_empty() { of(run) } else { run.picks.clone() }
 }
 
 /// Those of a run. Without any, all its imports count as one arm.

@@ -13,6 +13,7 @@ use arrow::datatypes::SchemaRef;
 use arrow::datatypes::{FieldRef, Schema};
 use itertools::Itertools;
 use rebundle_model::Problem;
+use rebundle_model::flow::Flow;
 use rebundle_model::plan::Splitting;
 use rebundle_model::slot_link::{Check, Checked, PythonFacts, QueryQuestion};
 use rebundle_python::{Description, Entry, Host, Session, Terms};
@@ -203,6 +204,8 @@ pub async fn check(
         lock.prepared = Some(listed);
         as_text(&lock)
     });
+    let picks = sql.and_then(|it| it.flow()).map(|it| it.bases).filter(|it| !it.is_empty());
+    let flow = picks.map(|picks| Flow { picks, ..Flow::unknown(&columns, check.sources.len()) });
     Ok(Checked {
         reads_clock,
         stamps: Box::default(),
@@ -211,7 +214,7 @@ pub async fn check(
         splitting,
         lock: Some(full_lock),
         explain: explain.join("\n"),
-        flow: None,
+        flow,
         columns_read: function.columns_read(&check.sources),
         hashes: Default::default(),
         python: Box::new(PythonFacts {

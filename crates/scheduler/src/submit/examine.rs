@@ -255,11 +255,10 @@ impl Submitter {
             held = self.targets.coverage(relevant).await?.without(&retracted.union(&ends.pruned()));
         }
         let tables = (if is_whole_table { &[][..] } else { pins }, &read_whole[..]);
-        let mut chains =
-            self.targets.check_chains(request, tables, wanted.clone(), (None, pass)).await?;
+        let mut chains = self.targets.check_chains(request, tables, wanted.clone(), None).await?;
         if let Some(read) = &read {
             self.check_all_of(
-                (request, pass),
+                request,
                 (pins, &described.whole),
                 &listings,
                 [read, &wanted],
@@ -326,7 +325,7 @@ impl Submitter {
                 let apart = Flow::apart(checked.flow.as_ref(), pins);
                 chains = self
                     .targets
-                    .check_chains(request, tables, wanted.clone(), (Some((&checked, apart)), pass))
+                    .check_chains(request, tables, wanted.clone(), Some((&checked, apart)))
                     .await?;
             }
             let chosen = choose(&chains.forks)?;
@@ -412,7 +411,7 @@ impl Submitter {
     /// Stages read all of their sources, so nothing that is a gap anywhere can be skipped.
     async fn check_all_of(
         &self,
-        (request, pass): (&FunctionRun, Option<&PreparedPass>),
+        request: &FunctionRun,
         (sources, whole): (&[TablePin], &[TablePin]),
         listings: &[Arc<Listing>],
         [read, written]: [&BundleSet; 2],
@@ -424,10 +423,8 @@ impl Submitter {
         if sources.len() + whole.len() < 2 {
             return Ok(());
         }
-        let chains = self
-            .targets
-            .check_chains(request, (sources, whole), read.clone(), (None, pass))
-            .await?;
+        let chains =
+            self.targets.check_chains(request, (sources, whole), read.clone(), None).await?;
         chains.forks.first().map_or(Ok(()), |fork| Err(fork.refusal().hint(fork.way_on())))
     }
 

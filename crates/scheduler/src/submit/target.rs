@@ -15,7 +15,6 @@ use rebundle_model::{BundleSet, Coverage, Problem, RunSeq, TableId, UserName};
 use rebundle_node::Settings;
 use rebundle_node::http::Catalogs;
 use rebundle_node::link::{ENDS_PATH, HASHES_PATH, SHARED_HASHES_PATH, UNDOS_PATH};
-use rebundle_scheduler_core::refresh::PreparedPass;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -95,20 +94,13 @@ impl Targets {
         request: &FunctionRun,
         (sources, whole): (&[TablePin], &[TablePin]),
         bundles: BundleSet,
-        (planned, pass): (Option<(&Checked, Pairs)>, Option<&PreparedPass>),
+        planned: Option<(&Checked, Pairs)>,
     ) -> Result<ChainCheck, Problem> {
         let (checked, apart) = planned.unzip();
         let reads =
             Reads { sources: sources.iter().map(|it| (it.id, it.version)).collect(), bundles };
-        // A Python function's flow shows only what its `SOURCE` picks.
-        let is_planned = |it: &&Checked| {
-            it.python.query.is_none() || pass.is_some_and(PreparedPass::has_updates)
-        };
         // A table without blocks has all the sources of its flow among the `whole` ones.
-        let flow = checked
-            .filter(is_planned)
-            .and_then(|it| it.flow.clone())
-            .filter(|_| !sources.is_empty());
+        let flow = checked.and_then(|it| it.flow.clone()).filter(|_| !sources.is_empty());
         let question = ChainQuestion {
             reads,
             whole: whole.iter().map(|it| (it.id, it.version)).collect(),

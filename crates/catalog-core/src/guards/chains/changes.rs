@@ -157,7 +157,7 @@ impl Check<'_> {
         giving: &[Behind],
     ) -> Result<Vec<Alone<'b>>> {
         let mut found = Vec::new();
-        for (arm, its) in bases::of(held) {
+        for (arm, its) in bases::meant(held) {
             let (own, its) =
                 (old.iter().filter(|it| arm.contains(&it.input.import)), its.intersection(bundles));
             let each: Option<Vec<_>> = own

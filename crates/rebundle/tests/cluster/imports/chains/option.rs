@@ -5,7 +5,11 @@ use crate::imports::incomplete::{export, rows_of};
 use crate::imports::write_query;
 
 fn with_two_ids() -> Cluster {
-    let cluster = Cluster::start("--workers 1");
+    with_two_ids_and("")
+}
+
+fn with_two_ids_and(options: &str) -> Cluster {
+    let cluster = Cluster::start(&format!("--workers 1 {options}"));
     for (name, id) in [("eth", 1), ("base", 8453)] {
         export(&cluster, name, 0..2000, &format!("i as log_index, {id} as chain_id"));
     }
@@ -51,5 +55,45 @@ fn a_flipped_join_needs_the_option_once_and_not_again_below() {
         assert!(
             rows_of(&cluster, "select * from below") == rows_of(&cluster, "select * from base")
         );
+    }
+}
+
+#[test]
+fn a_flipped_source_of_a_python_function_needs_the_option_once() {
+    let cluster = with_two_ids_and(&format!("--python {}", rebundle_testkit::python()));
+    let join =
+        |a, b| format!("select a.* from {a} a left join {b} b using (block_number, log_index)");
+    let write = |sql: &str| {
+        let rest = "BATCH_ROWS = 65536\ndef transform(batch): return batch";
+        cluster.write("f.py", format!("SOURCE = '{sql}'\n{rest}"));
+    };
+    runs(&cluster, &join("eth", "base"), "sql");
+    for edit in ["", " where block_number > 5"] {
+        write(&(join("eth", "base") + edit));
+        cluster.ok("run f.py --into t");
+    }
+    runs(&cluster, "select * from t", "below");
+    write(&join("base", "eth"));
+    cluster.ok("run f.py --into draft");
+    for (command, table) in
+        [("run f.py --into t", "t"), ("publish draft --as t", "t"), ("run f.py --into sql", "sql")]
+    {
+        changes_nothing(&cluster, command, table).exits(2).says("would lose the chain of `eth`");
+    }
+    cluster.ok("run f.py --into t --allow-other-chain");
+    cluster.ok("refresh below");
+    assert!(rows_of(&cluster, "select * from below") == rows_of(&cluster, "select * from base"));
+}
+
+/// Either function may return any of the rows that it is given.
+#[test]
+fn known_issue_a_flipped_join_in_python_itself_is_not_seen() {
+    let cluster = with_two_ids_and(&format!("--python {}", rebundle_testkit::python()));
+    for chain in ["eth", "base"] {
+        cluster.write("f.py", format!("def transform_bundle(eth, base): return {chain}"));
+        cluster.ok("run f.py --from eth --from base --into t");
+        let [found, expected] =
+            ["t", chain].map(|it| rows_of(&cluster, &format!("select * from {it}")));
+        assert!(found == expected);
     }
 }
