@@ -19,4 +19,4 @@ A later label stands for an earlier one only while the import is still in their 
 
 What remains: if a `--replace` gives such a column a wrong text and another gives it a third, a table can take the value between from a stale source. `stale` lists it, and a refresh mends it.
 
-Blocks whose hashes have changed are left out of the comparison, as after a `--from-block`. Old files that cannot be read prove nothing, and begin a line as before.
+Blocks whose hashes have changed are left out of the comparison, as after a `--from-block`, and so are those that a partial bundle gains. Old files that cannot be read prove nothing, and begin a line as before.

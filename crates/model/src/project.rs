@@ -113,6 +113,23 @@ pub enum Later {
     Decision,
 }
 
+/// Does what an apply has left still stand? The answer says what does not.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outcome {
+    pub seq: RunSeq,
+    pub stage: Option<StageName>,
+    pub tables: Vec<LeftTable>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeftTable {
+    pub name: TableName,
+    /// The one that its stage's publish gives it.
+    pub published_name: Option<TableName>,
+    /// None if the apply has a run for it.
+    pub matched: Option<TableId>,
+}
+
 /// A stage, as the catalog keeps it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Stage {
@@ -125,6 +142,9 @@ pub struct Stage {
     /// The `--namespace` of that apply.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub namespace: Option<String>,
+    /// Its [origin](crate::api::apply::ApplyRequest::origin), if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<String>,
     /// All models of that apply's project. Empty if they are not known.
     #[serde(default)]
     pub project: Vec<TableName>,
@@ -195,12 +215,13 @@ pub struct StagePlacing {
 
 impl StagePlacing {
     pub fn admission(&self) -> Admission {
-        let Stage { name, namespace, project, tables, .. } = &self.stage;
+        let Stage { name, namespace, origin, project, tables, .. } = &self.stage;
         Admission {
             stage: name.clone(),
             tables: tables.iter().map(|it| it.table.clone()).collect(),
             scope: Scope {
                 namespace: namespace.clone(),
+                origin: origin.clone(),
                 project: project.clone(),
                 unselected: self.unselected.clone(),
             },
@@ -222,6 +243,9 @@ pub struct Admission {
 pub struct Scope {
     /// Its `--namespace`.
     pub namespace: Option<String>,
+    /// As in [`Stage`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<String>,
     /// All models of its project.
     #[serde(default)]
     pub project: Vec<TableName>,

@@ -73,11 +73,12 @@ pub fn admit(records: &dyn Records, admission: &Admission, now: UnixMillis) -> R
 
 /// An apply takes a table out of its stage only if that has no change any more, or has left the project.
 fn refuse_other_scope(stage: &Stage, Admission { tables, scope, .. }: &Admission) -> Result<()> {
-    let Scope { namespace, project, unselected } = scope;
+    let Scope { namespace, origin, project, unselected } = scope;
     let [staying, project, unselected] = [tables, project, unselected].map(BTreeSet::from_iter);
-    // A folder's path differs from one checkout to the next, so a project is known by its models.
+    let other_origin = stage.origin.as_ref().filter(|it| origin.as_ref() != Some(it));
+    // A program may send no origin, and one folder may hold one project after another.
     let shared = stage.project.iter().filter(|it| project.contains(it)).count();
-    let is_other_project = 2 * shared < stage.project.len();
+    let is_other_project = other_origin.is_some() || 2 * shared < stage.project.len();
     let is_other = |table: &TableName| {
         stage.namespace != *namespace && namespace.as_deref() != Some(table.namespace())
     };
@@ -97,10 +98,11 @@ fn refuse_other_scope(stage: &Stage, Admission { tables, scope, .. }: &Admission
     } else {
         ("of another project", "give each project a stage of its own, or put both in one folder")
     };
+    let from = other_origin.map(|it| format!(" from {it}")).unwrap_or_default();
     let more = if lost.len() > TABLES_NAMED { " and others" } else { "" };
     let named = lost.iter().take(TABLES_NAMED).map(|it| format!("`{it}`")).join(", ");
     Err(Problem::conflict(format!(
-        "the stage `{name}` has {named}{more}, which an apply {other} would drop"
+        "the stage `{name}` has {named}{more}{from}, which an apply {other} would drop"
     ))
     .hint(format!("{way_on}. To give them up, first `rebundle drop --stage {name}`")))
 }

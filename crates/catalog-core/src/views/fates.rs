@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use itertools::Itertools;
 use rebundle_model::api::runs::BlockBounds;
 use rebundle_model::api::undo::{Fate, Remains, Undoing, Undone};
+use rebundle_model::project::{LeftTable, Outcome};
 use rebundle_model::{BlockRange, BundleSet, RunId, RunSeq};
 
 use crate::guards::columns;
@@ -12,9 +14,10 @@ use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
 use crate::lineage::reach;
 use crate::lineage::recipes::onwards;
-use crate::state::load;
 use crate::state::records::{Table, TableKind};
+use crate::state::store::Typed;
 use crate::state::writers::Act;
+use crate::state::{keys, load};
 use crate::{Records, Result};
 
 /// Leaves out the runs that were never opened.
@@ -63,6 +66,38 @@ fn fate(
             undone: history.undoer(run).map(|by| undone_by(records, &by.run)).transpose()?,
         },
     })
+}
+
+/// Says which part of it no longer stands. A later run or apply only takes its turn, and undoes nothing.
+pub fn of_apply(
+    records: &dyn Records,
+    Outcome { seq, stage, tables }: &Outcome,
+) -> Result<Option<String>> {
+    if let Some(stage) = stage
+        && records.find(&keys::name_seq(&stage.any_table()))? >= Some(*seq)
+    {
+        return Ok(Some(format!("the stage `{stage}` has been dropped")));
+    }
+    for LeftTable { name, published_name, matched } in tables {
+        let names = [name].into_iter().chain(published_name);
+        let found: Vec<_> =
+            names.map(|it| load::find_table(records, it)).flatten_ok().try_collect()?;
+        if !found.iter().any(|it| matched.is_none_or(|id| id == it.id)) {
+            return Ok(Some(format!("`{name}` has been dropped or replaced")));
+        }
+        let Some(table) = *matched else { continue };
+        if records.all(keys::writers_after(table, *seq))?.iter().all(|it| it.recipe().is_some()) {
+            continue;
+        }
+        let history = History::load(records, table)?;
+        let earlier = history.places().into_iter().filter(|(_, place)| place < seq);
+        let mut undoers = earlier.filter_map(|(run, place)| Some((run, history.undoer(place)?)));
+        if let Some((run, by)) = undoers.find(|(_, by)| by.seq > *seq) {
+            let reason = undone_by(records, &by.run)?.reason;
+            return Ok(Some(format!("the run `{run}` that made `{name}` was undone: {reason}")));
+        }
+    }
+    Ok(None)
 }
 
 fn undone_by(records: &dyn Records, undo: &RunId) -> Result<Undone> {

@@ -27,6 +27,7 @@ fn placing(catalog: &mut Harness, apply: &str) -> StagePlacing {
         seq: reserve(catalog, apply, 1),
         models: 1,
         namespace: None,
+        origin: None,
         project: Vec::new(),
         switched: None,
         published_until: None,

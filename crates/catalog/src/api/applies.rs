@@ -3,11 +3,11 @@
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::post;
-use rebundle_catalog_core::{Answer, Command, applies, refresh};
+use rebundle_catalog_core::{Answer, Command, applies, fates, refresh};
 use rebundle_model::TableName;
-use rebundle_model::project::{Places, Placing, Seat, Seating, Standing};
+use rebundle_model::project::{Outcome, Places, Placing, Seat, Seating, Standing};
 use rebundle_node::http::Json;
-use rebundle_node::link::{PLACES_PATH, PLACINGS_PATH, SEATS_PATH, STANDINGS_PATH};
+use rebundle_node::link::{OUTCOMES_PATH, PLACES_PATH, PLACINGS_PATH, SEATS_PATH, STANDINGS_PATH};
 use rebundle_node::{ApiResult, Caller};
 
 use crate::Shared;
@@ -18,6 +18,7 @@ pub fn routes() -> Router<Shared> {
         .route(PLACES_PATH, post(require_places))
         .route(PLACINGS_PATH, post(place))
         .route(SEATS_PATH, post(seat))
+        .route(OUTCOMES_PATH, post(undone))
         .layer(DefaultBodyLimit::disable())
 }
 
@@ -37,6 +38,15 @@ async fn require_places(
 ) -> ApiResult<()> {
     caller.require_scheduler()?;
     Ok(Json(shared.read(move |records| applies::require_places(records, &places)).await?))
+}
+
+async fn undone(
+    State(shared): State<Shared>,
+    caller: Caller,
+    Json(outcome): Json<Outcome>,
+) -> ApiResult<Option<String>> {
+    caller.require_scheduler()?;
+    Ok(Json(shared.read(move |records| fates::of_apply(records, &outcome)).await?))
 }
 
 async fn place(

@@ -34,6 +34,10 @@ pub struct ApplyRequest {
     /// The one that the whole project was put in, if any. A stage holds one project in one namespace.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub namespace: Option<String>,
+    /// Any text that is the same for all checkouts of the project, and for no other project. An apply to a stage
+    /// drops no table that one with another origin has staged. A repeat may have another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<String>,
     /// Each goes to the models that use it, in the place of their own.
     #[serde(default)]
     pub params: BTreeMap<String, String>,
@@ -104,6 +108,10 @@ pub struct ApplyStatus {
     /// If it is the publish or the restore of a stage.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub switch: Option<SwitchRequest>,
+    /// Only in the answer to a `PUT` that finds it done: what has since happened to a table or stage that it
+    /// left as its files say. Its own runs have [fates](super::undo::Fate).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub undone: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -43,6 +43,8 @@ pub const REPAIRS_PATH: &str = "/link/v1/repairs";
 pub const UNDOS_PATH: &str = "/link/v1/undos";
 pub const STANDINGS_PATH: &str = "/link/v1/standings";
 pub const PLACES_PATH: &str = "/link/v1/places";
+/// Takes an apply's `Outcome`, and answers with what has been undone of it.
+pub const OUTCOMES_PATH: &str = "/link/v1/outcomes";
 pub const PLACINGS_PATH: &str = "/link/v1/placings";
 pub const STAGES_PATH: &str = "/link/v1/stages";
 pub const TABLE_ENDS_PATH: &str = "/link/v1/table-ends";

@@ -23,7 +23,7 @@ use super::{refresh, stages, waiting};
 use crate::exit::{Code, Exit};
 use crate::global::Global;
 use crate::output::{self, counted, note, number};
-use crate::project::{self, Project};
+use crate::project::{self, Project, origin};
 use crate::text_file::dialect;
 
 #[derive(clap::Args)]
@@ -77,6 +77,7 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
         |name: &String| TableName::within(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE), name);
     let Project { request, seeds } = project::read(&args.path, namespace, args.dialect)?;
     let request = ApplyRequest {
+        origin: args.stage.as_ref().map(|_| request.origin.unwrap_or_else(|| origin(&args.path))),
         select: args.select.iter().map(table).collect::<Result<_, _>>()?,
         namespace: namespace.map(Into::into),
         params: distinct_params(args.param)?,
@@ -154,7 +155,7 @@ fn with_paths(
     error
 }
 
-/// Says how one of its runs was undone, or which table has gone that needed no run.
+/// Says how one of its runs was undone, or else what has become of the rest of its work.
 async fn first_undone(
     client: &Client,
     status: &ApplyStatus,
@@ -167,13 +168,7 @@ async fn first_undone(
             }
         }
     }
-    let tables = client.tables().await?;
-    let is_gone = |model: &&ModelStatus| {
-        model.state == ModelState::Done
-            && model.staged_as.is_none()
-            && tables.iter().all(|it| it.pin.name != model.table)
-    };
-    Ok(status.tables.iter().find(is_gone).map(|it| format!("`{}` has been dropped", it.table)))
+    Ok(status.undone.clone())
 }
 
 /// They come first, since the models are checked against their columns. An unchanged one makes no new version.

@@ -3,6 +3,7 @@
 mod dbt;
 pub mod decoding;
 mod header;
+mod origin;
 
 use std::path::Path;
 
@@ -12,6 +13,7 @@ use rebundle_model::{Problem, TableName};
 use rebundle_tables::Seed;
 use walkdir::{DirEntry, WalkDir};
 
+pub use self::origin::origin;
 use crate::text_file::{language_of, read_function};
 
 #[derive(Default)]

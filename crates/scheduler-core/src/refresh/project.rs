@@ -12,7 +12,7 @@ use rebundle_model::api::apply::ModelChange;
 use rebundle_model::api::refresh::{TableRefresh, TableState};
 use rebundle_model::api::runs::{FunctionRun, RunState, RunStatus};
 use rebundle_model::api::stages::Comparison;
-use rebundle_model::project::{ColumnOrder, Placing, Scope, Seating, Turn};
+use rebundle_model::project::{ColumnOrder, LeftTable, Outcome, Placing, Scope, Seating, Turn};
 use rebundle_model::refresh::{PlanQuestion, TablePlan};
 use rebundle_model::state::Change;
 use rebundle_model::{Problem, RunId, RunSeq, TableId, TableName, UserName, list_ranges};
@@ -305,6 +305,22 @@ impl Refresh {
         for begun in self.runs.iter_mut().filter(|it| it.run == *run) {
             begun.end = Some(PassEnd::Passed { has_table });
         }
+    }
+
+    /// What it has left, once it is done.
+    pub fn outcome(&self) -> Option<Outcome> {
+        let made = self.models().filter(|(_, step)| *step == Step::Made);
+        let tables = made.filter_map(|(model, _)| {
+            let published_name = match &model.role {
+                Role::Own | Role::Unstaged => None,
+                Role::Staged { of, .. } => Some(of.clone()),
+                Role::Diff(_) => return None,
+            };
+            let matched = model.turn.filter(|_| !model.is_due).map(|it| it.table);
+            Some(LeftTable { name: model.table.clone(), published_name, matched })
+        });
+        let (seq, stage) = (self.project.as_ref()?.seq, self.question.stage.clone());
+        Some(Outcome { seq, stage, tables: tables.collect() })
     }
 
     /// The staged table that this one of production is to be compared with, if its run is a diff.

@@ -84,7 +84,7 @@ impl Refresh {
             .filter_map(|it| Some((it.table.clone(), it.turn?)));
         let (user, apply) = (self.status.user.clone(), self.status.run.clone());
         let (seq, models, switched, published_until) = (*seq, *places, None, None);
-        let Scope { namespace, project, unselected } = scope.clone();
+        let Scope { namespace, origin, project, unselected } = scope.clone();
         let stage = Stage {
             name,
             user,
@@ -92,6 +92,7 @@ impl Refresh {
             seq,
             models,
             namespace,
+            origin,
             project,
             switched,
             published_until,

@@ -9,6 +9,7 @@ use rebundle_catalog_core::applies::unreserved;
 use rebundle_model::api::apply::{ApplyRequest, ApplyStatus, DryApply};
 use rebundle_model::api::refresh::WaitQuery;
 use rebundle_model::api::reservations::SubmitQuery;
+use rebundle_model::api::runs::RunState;
 use rebundle_model::api::stages::SwitchRequest;
 use rebundle_model::project::Places;
 use rebundle_model::{Problem, RunId};
@@ -59,7 +60,14 @@ async fn apply(
         begin.await
     });
     begun.await.map_err(stopping)??;
-    Ok(Json(status(&app, &run, Duration::ZERO, &headers).await?))
+    let mut status = status(&app, &run, Duration::ZERO, &headers).await?;
+    if status.state == RunState::Done
+        && let Some(apply) = app.refreshes.after(&run, Duration::ZERO).await?
+        && let Some(outcome) = apply.outcome()
+    {
+        status.undone = app.submitter.undone(&outcome).await?;
+    }
+    Ok(Json(status))
 }
 
 /// Publish or restore a stage, or attach to that switch

@@ -28,12 +28,14 @@ impl Refreshes {
         self: Arc<Self>,
         places: Places,
         (bearer, caller): (Bearer, Caller),
-        request: ApplyRequest,
+        mut request: ApplyRequest,
         bind_checks: BindChecks,
     ) -> Result<(), Problem> {
         let (Places { apply: id, user, seq, .. }, submitter) = (&places, self.submitter.clone());
         let _turn = submitter.turns().take(id).await;
+        let origin = request.origin.take();
         let fingerprint = fingerprint(&request);
+        request.origin = origin;
         let is_same =
             |known: &Refresh| known.project().is_some_and(|it| it.fingerprint == fingerprint);
         if self.known(id, user, is_same).await?.is_none() {

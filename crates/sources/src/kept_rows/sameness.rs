@@ -13,8 +13,8 @@ use rebundle_model::{BlockSet, BundleId, BundleSet, Problem};
 use super::{Change, Readers, Turnover, excerpt};
 
 impl Change<'_> {
-    /// Of the recorded bundles, but for the `forked` blocks, which a retraction answers for. Files are read only
-    /// where every other block keeps its count.
+    /// Of the recorded bundles, but for the `forked` blocks, which a retraction answers for, and those that they
+    /// lacked. Files are read only where every other block keeps its count.
     pub async fn sameness(
         &self,
         readers: &impl Readers,
@@ -23,11 +23,14 @@ impl Change<'_> {
         if self.new.is_lookup() || self.old.block_column != self.new.block_column {
             return Ok(Sameness::default());
         }
+        let unsure = self.recorded.censuses.values().flat_map(|it| it.unsure.ranges());
+        let lacked = BlockSet::from_iter(unsure.copied()).intersection(&self.gained());
+        let apart = &forked.union(&lacked);
         let files = Turnover::between(self.old, self.new);
         let sum_both = |bundles: &BundleSet, columns: Vec<SourceColumn>| {
             let sum = |import, files| {
                 readers.sum(SumRows {
-                    excerpt: excerpt(import, files, BlockSet::from(bundles).difference(forked)),
+                    excerpt: excerpt(import, files, BlockSet::from(bundles).difference(apart)),
                     columns: columns.clone(),
                     apart: BTreeSet::new(),
                     singly_from: u64::MAX,
@@ -37,7 +40,7 @@ impl Change<'_> {
                 .map_ok(<[Summed; 2]>::from)
         };
         let recounted =
-            self.counts().filter(|(block, (had, has))| had != has && !forked.contains(*block));
+            self.counts().filter(|(block, (had, has))| had != has && !apart.contains(*block));
         let recounted = BundleSet::from_iter(recounted.map(|it| BundleId::of_block(it.0)).dedup());
         let mut open =
             BundleSet::from_iter(self.recorded.censuses.keys().copied()).difference(&recounted);

@@ -5,11 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::izip;
 use rebundle_model::{BlockSet, BundleSet, Problem, StageName, TableId, TableName};
 
 use super::graph::{Graph, Node};
+use crate::lineage::counted::Counted;
 use crate::lineage::stale::Sources;
 use crate::lineage::{applied, lag};
+use crate::state::censuses::Stamps;
 use crate::state::keys;
 use crate::state::marks::Input;
 use crate::state::records::{Dependence, Table};
@@ -105,7 +108,30 @@ fn has_lost_rows(
     let grown = missing.difference(&missing_in(import.version)?).bundles();
     let retracted = Retractions::load(records, read.id)?.changed_after(read.version);
     let is_replaced = records.find(&keys::last_replacement(read.id))? > Some(read.version.0);
+    if !retracted.intersection(&BlockSet::from(changed).difference(&missing)).is_empty() {
+        return Ok(true);
+    }
     // The file of a bundle that has gained blocks may have kept its rows, as the newest file of an export does.
-    Ok(!retracted.intersection(&BlockSet::from(changed).difference(&missing)).is_empty()
-        || is_replaced && !changed.difference(&grown).is_empty())
+    Ok(is_replaced
+        && !(changed.difference(&grown).is_empty()
+            && has_kept_rows(records, import, read, changed)?))
+}
+
+/// Whether these `bundles` are known to have all the rows that were `read`.
+fn has_kept_rows(
+    records: &dyn Records,
+    import: &Table,
+    read: &Input,
+    bundles: &BundleSet,
+) -> Result<bool> {
+    let then = Stamps::load(records, import.id, read.version)?;
+    let now = Stamps::load(records, import.id, import.version)?;
+    let had = bundles.intersection(&then.bundles());
+    if then.bundles().is_empty() || !had.difference(&now.bundles()).is_empty() {
+        return Ok(false);
+    }
+    let counted = |stamps| Counted::load(records, (import.id, stamps), &had);
+    Ok(izip!(had.iter(), counted(&then)?, counted(&now)?).all(|(bundle, then, now)| {
+        now.zip(then).is_some_and(|(now, then)| now.lacks(bundle, &then).is_empty())
+    }))
 }

@@ -52,6 +52,7 @@ pub fn read(path: &Path, dialect: Option<Dialect>) -> Result<Project, Problem> {
         unread_seeds: BTreeMap::new(),
     };
     let mut project = Project::default();
+    project.request.origin = reader.project_name.map(|it| format!("dbt's project {it}"));
     let of_type = |ty| nodes.values().filter(move |it| it.is_built() && it.resource_type == ty);
     for node in of_type("seed") {
         match reader.seed(node) {

@@ -152,7 +152,7 @@ fn a_stage_may_read_an_input_that_lacks_an_append_to_its_last_bundle() {
 }
 
 /// `a` is made from blocks 0:1500. Then the file of the last 500 is replaced by one up to this `end`, which adds `more`.
-fn behind_its_last_file(end: u64, more: u64) -> Cluster {
+fn behind_its_last_file(end: u64, more: u64, flags: &str) -> Cluster {
     let cluster = Cluster::start("");
     std::fs::create_dir(cluster.path("export")).unwrap();
     let write = |start: u64, end: u64, more: u64| {
@@ -167,29 +167,25 @@ fn behind_its_last_file(end: u64, more: u64) -> Cluster {
     apply(&cluster, "");
     std::fs::remove_file(cluster.path("export/x__1000_to_1499.parquet")).unwrap();
     write(1000, end, more);
-    cluster.ok(&format!("import numbers export {}", if more > 0 { "--replace" } else { "" }));
+    cluster.ok(&format!("import numbers export {flags}"));
     model(&cluster, "b.sql", SUM);
     cluster
 }
 
 #[test]
 fn a_partial_bundles_file_may_grow_beside_a_stage_but_not_be_replaced() {
-    let cluster = behind_its_last_file(1700, 0);
-    apply(&cluster, "--stage pr");
-    assert_eq!(cluster.numbers("pr.b").last(), Some(&(1499, 1499 * 3)));
-
-    let cluster = behind_its_last_file(1500, 1);
-    cluster.run("apply p --stage pr").exits(1).says("two versions of `numbers`");
-    cluster.ok("refresh a");
-    apply(&cluster, "--stage pr");
-    assert_eq!(cluster.numbers("pr.b").last(), Some(&(1499, 1500 * 3)));
-}
-
-#[test]
-fn known_issue_a_stage_mixes_two_versions_of_a_partial_bundle_that_has_also_grown() {
-    let cluster = behind_its_last_file(1700, 1);
-    apply(&cluster, "--stage pr");
-    assert_eq!(cluster.numbers("pr.b").last(), Some(&(1499, 1499 * 2 + 1500)));
+    for flags in ["", "--replace"] {
+        let cluster = behind_its_last_file(1700, 0, flags);
+        apply(&cluster, "--stage pr");
+        assert_eq!(cluster.numbers("pr.b").last(), Some(&(1499, 1499 * 3)));
+    }
+    for end in [1500, 1700] {
+        let cluster = behind_its_last_file(end, 1, "--replace");
+        cluster.run("apply p --stage pr").exits(1).says("two versions of `numbers`");
+        cluster.ok("refresh a");
+        apply(&cluster, "--stage pr");
+        assert_eq!(cluster.numbers("pr.b").last(), Some(&(end as i64 - 1, end as i64 * 3)));
+    }
 }
 
 #[test]

@@ -106,20 +106,39 @@ fn a_switch_whose_model_fails_prints_its_status() {
     assert_eq!(status.tables[0].state, ModelState::Failed);
 }
 
-/// Both repeats should exit 1.
 #[test]
-fn known_issue_the_repeat_of_an_apply_that_needed_no_run_misses_an_undo() {
+fn the_repeat_of_an_apply_that_needed_no_run_fails_after_an_undo() {
     let cluster = three_levels("");
     apply(&cluster, "");
+    let repeat = |flags: &str| cluster.run(&format!("apply p {flags}"));
+    repeat("--stage empty --id nothing").exits(0);
+    cluster.ok("drop --stage empty");
+    repeat("--stage empty --id nothing").exits(1).says("the stage `empty` has been dropped");
+
     model(&cluster, "a.sql", &A.replace('2', "3"));
     apply(&cluster, "--stage pr");
-    cluster.ok("apply p --stage pr --id staged");
+    repeat("--stage pr --id staged").exits(0);
     cluster.ok("drop --stage pr");
-    cluster.ok("apply p --stage pr --id staged");
+    apply(&cluster, "--stage pr");
+    repeat("--stage pr --id staged").exits(1).says("has been dropped").says("another `--id`");
+    repeat("--stage pr --id again").exits(0);
+    cluster.ok("publish --stage pr");
+    repeat("--stage pr --id again").exits(0);
+    repeat("--id published").exits(0);
+    cluster.ok("restore --stage pr");
+    repeat("--id published").exits(1).says("dropped or replaced");
 
     let fix: ApplyStatus = cluster.json("apply p");
-    cluster.ok("apply p --id idle");
+    repeat("--id idle").exits(0);
+    cluster.import_numbers("numbers", 0..4);
+    cluster.ok("refresh numbers --downstream");
+    repeat("--id idle").exits(0);
     cluster.ok(&format!("rollback {}", fix.tables[0].runs[0]));
-    cluster.ok("apply p --id idle");
-    assert_eq!(cluster.numbers("a"), numbers(0..3, |n| n * 2));
+    repeat("--id idle").exits(1).says("rolled it back");
+
+    // An undo from before an apply is none of its own.
+    model(&cluster, "a.sql", A);
+    apply(&cluster, "");
+    repeat("--id later").exits(0);
+    repeat("--id later").exits(0);
 }

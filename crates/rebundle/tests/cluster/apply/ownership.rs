@@ -99,14 +99,46 @@ fn another_namespace_drops_nothing() {
     assert_eq!(cluster.numbers("eth.a"), numbers(0..2, |n| n * 2));
 }
 
+/// Makes a `folder` a checkout of the repository at this `address`.
+fn check_out(cluster: &Cluster, folder: &str, address: &str) {
+    for arguments in [&["init", "-q"][..], &["remote", "add", "origin", address]] {
+        let mut git = std::process::Command::new("git");
+        assert!(git.current_dir(cluster.path(folder)).args(arguments).status().unwrap().success());
+    }
+}
+
 #[test]
-fn another_folder_drops_nothing_but_another_checkout_may() {
+fn a_folder_with_most_of_anothers_models_drops_none_of_its_staged_tables() {
     let cluster = with_a_stage();
     model(&cluster, "b.sql", B);
     apply(&cluster, "--stage ada");
-    for (folder, file) in [("other", "side"), ("checkout", "a")] {
+    std::fs::create_dir(cluster.path("other")).unwrap();
+    cluster.write("other/a.sql", A);
+    cluster.run("apply other --stage ada").exits(2).says("has `b` from /").says("another project");
+    assert_eq!(cluster.numbers("ada.b"), numbers(0..3, |n| n * 2 + 1));
+
+    cluster.write("other/b.sql", B);
+    for folder in ["p", "other"] {
+        cluster.ok(&format!("apply {folder} --stage ada --id push"));
+    }
+}
+
+#[test]
+fn another_folder_drops_nothing_but_another_checkout_may() {
+    let cluster = with_a_stage();
+    check_out(&cluster, "p", "https://ci:secret@git.example/team/models.git");
+    model(&cluster, "b.sql", B);
+    apply(&cluster, "--stage ada");
+    for (folder, file) in
+        [("other", "side"), ("checkout", "a"), ("checkout/.inner", "a"), ("twin", "a")]
+    {
         std::fs::create_dir(cluster.path(folder)).unwrap();
         cluster.write(&format!("{folder}/{file}.sql"), A);
+    }
+    check_out(&cluster, "checkout", "git@git.example:ada/models");
+    check_out(&cluster, "twin", "git@git.example:team/reports.git");
+    for folder in ["checkout/.inner", "twin"] {
+        cluster.run(&format!("apply {folder} --stage ada")).exits(2).says("has `b` from models,");
     }
     cluster.run("apply other --stage ada").exits(2).says("has `a`, `b`").says("another project");
     cluster.ok("apply other --stage side");

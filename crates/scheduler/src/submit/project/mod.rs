@@ -26,10 +26,10 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rebundle_model::api::apply::{ApplyRequest, DryApply, Fault, MAX_MODELS, ModelChange};
 use rebundle_model::api::runs::FunctionRun;
-use rebundle_model::project::{Admission, Places, Placing, Scope, Standing};
+use rebundle_model::project::{Admission, Outcome, Places, Placing, Scope, Standing};
 use rebundle_model::{Problem, ProblemKind, StageName, TableName, UserName};
 use rebundle_node::Caller;
-use rebundle_node::link::{PLACES_PATH, PLACINGS_PATH, STAGES_PATH, STANDINGS_PATH};
+use rebundle_node::link::{OUTCOMES_PATH, PLACES_PATH, PLACINGS_PATH, STAGES_PATH, STANDINGS_PATH};
 use rebundle_scheduler_core::refresh::lasts;
 use rebundle_scheduler_core::refresh::project::{Model, Role};
 use serde::Serialize;
@@ -254,7 +254,8 @@ impl Submitter {
         faults.refuse()?;
         let mut scope = Scope::default();
         if let Some(stage) = request.stage.clone() {
-            scope = Scope { namespace: request.namespace.clone(), project: all, unselected };
+            let (namespace, origin) = (request.namespace.clone(), request.origin.clone());
+            scope = Scope { namespace, origin, project: all, unselected };
             let staged = models.iter().filter(|it| it.place != Place::Production);
             let tables = staged.map(|it| it.draft.run.into.clone()).collect();
             let admission = Admission { stage, tables, scope: scope.clone() };
@@ -319,6 +320,10 @@ impl Submitter {
 
     pub async fn require_places(&self, places: &Places) -> Result<(), Problem> {
         self.targets.ask(PLACES_PATH, places).await
+    }
+
+    pub async fn undone(&self, outcome: &Outcome) -> Result<Option<String>, Problem> {
+        self.targets.ask(OUTCOMES_PATH, outcome).await
     }
 
     pub async fn place(&self, placing: &Placing) -> Result<Vec<TableName>, Problem> {
