@@ -148,7 +148,7 @@ impl Reader<'_, '_> {
                 return None;
             }
         }
-        if implicit::rounding(expr, self.scope) == Kind::Rounded {
+        if is_rounding_choice(expr, self.scope) {
             return self.choice(expr);
         }
         if let Some((_, [double, ..])) = call_of::<Exact>(expr) {
@@ -178,6 +178,20 @@ impl Reader<'_, '_> {
             _ => return None,
         })
     }
+}
+
+/// Whether it chooses among doubles and wider numbers, or among such choices.
+fn is_rounding_choice(expr: &Expr, scope: &Scope) -> bool {
+    let is_inner = |it: &Expr| is_rounding_choice(it, scope);
+    let has_inner = match expr {
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter().map(|(_, result)| result);
+            results.chain(&case.else_expr).any(|it| is_inner(it))
+        }
+        Expr::ScalarFunction(call) => passes_on(call.name()) && call.args.iter().any(is_inner),
+        _ => false,
+    };
+    has_inner || implicit::rounding(expr, scope) == Kind::Rounded
 }
 
 fn rounding(function: &str) -> Option<Rounding> {

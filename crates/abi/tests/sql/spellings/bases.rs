@@ -364,7 +364,7 @@ async fn an_integer_that_is_chosen_among_doubles_keeps_its_digits_or_fails() {
         "least(1234567890123456789, 5e18)",
         "greatest(wei, stored, NULL, wei - 1)",
         "least(wei + 1, wei, endless)",
-        "coalesce(NULL::DOUBLE, least(wei, 5e18), stored)",
+        "coalesce(NULL, least(wei, 5e18), stored)",
         "coalesce(wei - 1, 0.0) + 1",
     ] {
         let got = answer(&session, &format!("SELECT to_uint256({value})::TEXT FROM fees")).await;
