@@ -25,7 +25,7 @@ pub struct Flow {
     /// For a Python function, the bases of its `SOURCE`. They show which chain it is meant to have, but are no
     /// proof of what it returns.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub picks: BTreeSet<BTreeSet<usize>>,
+    pub query_bases: BTreeSet<BTreeSet<usize>>,
     /// The pairs of sources whose rows come together in a join, a group, a window or a limit. A source may
     /// meet itself.
     #[serde(default)]
@@ -155,7 +155,7 @@ impl Flow {
             rows: all(),
             repeats: BTreeSet::new(),
             bases: BTreeSet::new(),
-            picks: BTreeSet::new(),
+            query_bases: BTreeSet::new(),
             only_grows: false,
             proof: None,
             meetings: (0..sources).flat_map(|b| (0..=b).map(move |a| (a, b))).collect(),

@@ -47,7 +47,7 @@ pub(crate) fn record(
         all
     };
     let mut all = through(&flow.arms(read.len()));
-    behind.picks = Vec::from_iter(through(&flow.picks).bases);
+    behind.query_bases = Vec::from_iter(through(&flow.query_bases).bases);
     for (a, b) in flow.blends(&target.block_column) {
         if rows[a].is_disjoint(&rows[b]) && [a, b].iter().all(|it| sources[*it].id() != target.id) {
             let sides = vec![rows[a].clone(), rows[b].clone()];
@@ -76,7 +76,7 @@ pub(crate) fn givers<'a>(
 
 /// As [`of`], but a Python function counts as its `SOURCE`. That is only fit to refuse a change of chains.
 pub(crate) fn meant(run: &Provenance) -> Vec<(BTreeSet<TableId>, BundleSet)> {
-    if run.picks.is_empty() { of(run) } else { run.picks.clone() }
+    if run.query_bases.is_empty() { of(run) } else { run.query_bases.clone() }
 }
 
 /// Those of a run. Without any, all its imports count as one arm.

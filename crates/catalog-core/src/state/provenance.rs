@@ -70,9 +70,9 @@ pub struct Provenance {
     /// its imports. Without any, there is one import, or its arms are not known.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bases: Vec<(BTreeSet<TableId>, BundleSet)>,
-    /// Likewise by the [picks](rebundle_model::flow::Flow::picks) of a Python function, if it has any.
+    /// Likewise by the [`SOURCE`](rebundle_model::flow::Flow::query_bases) of a Python function, if it has any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub picks: Vec<(BTreeSet<TableId>, BundleSet)>,
+    pub query_bases: Vec<(BTreeSet<TableId>, BundleSet)>,
     /// Its own, and those behind the tables whose rows it has.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub blends: Vec<(Blend, BundleSet)>,

@@ -204,8 +204,9 @@ pub async fn check(
         lock.prepared = Some(listed);
         as_text(&lock)
     });
-    let picks = sql.and_then(|it| it.flow()).map(|it| it.bases).filter(|it| !it.is_empty());
-    let flow = picks.map(|picks| Flow { picks, ..Flow::unknown(&columns, check.sources.len()) });
+    let query_bases = sql.and_then(|it| it.flow()).map(|it| it.bases).filter(|it| !it.is_empty());
+    let flow = query_bases
+        .map(|query_bases| Flow { query_bases, ..Flow::unknown(&columns, check.sources.len()) });
     Ok(Checked {
         reads_clock,
         stamps: Box::default(),

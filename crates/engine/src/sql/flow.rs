@@ -57,7 +57,7 @@ pub fn of(plan: &LogicalPlan) -> Option<Flow> {
     });
     Some(Flow {
         bases: bases::of(plan),
-        picks: Default::default(),
+        query_bases: Default::default(),
         meetings: bases::meetings(plan),
         only_grows: drifts.of_rows() == Drift::Fixed,
         proof: Some(drifts.proof(plan.schema()).into()),

@@ -124,7 +124,7 @@ impl<'a> Check<'a> {
             let hint = "write each chain `--into` a table of its own, or pass `--allow-other-chain` if \
                         those rows are meant to be replaced";
             needs_plan |= !is_allowed && self.has_two_chains(&read)?;
-            let arms = flow.iter().flat_map(|it| it.bases.iter().chain(&it.picks).flatten());
+            let arms = flow.iter().flat_map(|it| it.bases.iter().chain(&it.query_bases).flatten());
             let givers = bases::givers(arms.map(|at| &read[*at].table), bundles)?;
             let scope = (target, &target.scope(bundles));
             clearance.changes = self.changes(scope, (&read, &givers), (is_allowed, hint))?;
