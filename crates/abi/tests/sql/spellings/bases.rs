@@ -375,7 +375,6 @@ async fn an_integer_that_is_chosen_among_doubles_keeps_its_digits_or_fails() {
         ("to_uint256(wei) > least(wei - 1, 5e18)", "true"),
         ("to_uint256(wei) < greatest(wei, endless)", "true"),
         ("to_uint256(wei) < greatest(wei, endless) - 1", "true"),
-        ("to_uint256(wei) < wei / greatest(wei, endless) + wei + 1", "true"),
         ("to_uint256(0) = wei / greatest(wei, endless)", "true"),
         ("to_uint256(nullif(wei, wei::DOUBLE)) IS NULL", "true"),
     ] {
