@@ -21,8 +21,8 @@ A bundle is *frozen* if it was made from blocks that have since been pruned from
 | | **The import's last marks and blocks** | Chosen. Any rows can be judged against them: a stage's, a restored table's, or those of a run that spans the pruning. An import that 0.8.0 pruned has no record, so its readers are frozen as they are, with no migration |
 | Which staleness stops a pruning? | Any | A lookup of daily prices would stop the daily job |
 | | **What would block the table afterwards** | Chosen |
-| A joined source ends before the block | Refuse | It may have ended for good, and the import could then never be pruned |
-| | **Accept, and block the table if that source goes on** | Chosen. A rerun after the pruning asks only for the later blocks, and so is the user's word to go on |
+| A joined source ends before the block | Accept, and block the table if that source goes on | Built first, since the source may have ended for good. That was a guess which permits, and a source that only lagged [lost the table its blocks](bugs/pruning-passes-beside-a-lagging-source.md) |
+| | **Refuse** | Chosen. `--blocks` on that source is the user's word that it has no rows there |
 | The file that reaches across the block | Cut it | That needs a worker, and a new version of the file |
 | | **Leave its earlier bundles unread** | Chosen, in a union's arm, in its repair and in the comparison of a reorg |
 | A stage over a frozen table | Give it production's frozen bundles | Two tables would share files, which collection does not allow for |
@@ -34,4 +34,4 @@ These were reasoned, and the chosen ones tested in `cluster/refresh/pruning/`.
 
 - A table that 0.8.0 left behind or with a hole before the block looks fresh, since the import's marks there are gone.
 - A reorg behind a table between counts only if its import had reached the pruned block. An older one may have left that table's rows as they were.
-- A chain that only a column names, and that first appears in files wholly before the block, is passed over with the pruned files beside it.
+- A source that is filled backwards, before its first block, blocks the table afterwards. To refuse that would stop the pruning beside every dataset that begins late.

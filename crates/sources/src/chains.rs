@@ -1,6 +1,6 @@
 //! Reads which chains an import's rows are of, and the hashes of their blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::mem::take;
 use std::sync::{Arc, Mutex};
@@ -24,7 +24,7 @@ use crate::columns::{
 };
 use crate::steps::scanning;
 use crate::stores::{inputs, unless_unreadable};
-use crate::{blocks, columns};
+use crate::{File, blocks, columns};
 
 /// A column with more values than this does not say which chain a row is of.
 pub const MAX_CHAINS: usize = 200;
@@ -41,6 +41,32 @@ pub(crate) fn has_hashes(columns: &[SourceColumn]) -> bool {
 /// The chain of those of a file's rows that name none.
 pub fn of_folder(file: &SourceFile) -> Option<&str> {
     file.origin.chain.as_deref().or(chain_in(&file.key))
+}
+
+/// The chains that a file's rows name, or else its folder. One that is kept has the `known` columns.
+pub(crate) async fn named_by(
+    File { name, input, schema, .. }: &File,
+    known: &[SourceColumn],
+    block_column: &str,
+) -> Result<BTreeSet<ChainName>, Problem> {
+    let own = schema.as_ref().map(|it| rebundle_columnar::unify([(&**name, &**it)])).transpose()?;
+    let (columns, folder) = (own.as_deref().unwrap_or(known), of_folder(&input.file));
+    let mut names = BTreeSet::new();
+    if let [Some(column), _] = name_and_hash(columns, false) {
+        let wanted = [blocks::column(columns, block_column), vec![column.clone()]].concat();
+        let add = |batch: &RecordBatch, _: &[i64]| {
+            let values = &batch[&column.name];
+            let runs = partition(std::slice::from_ref(values));
+            let runs = runs.map_err(|it| Problem::invalid(it.to_string()))?.ranges();
+            let room = if names.len() > MAX_CHAINS { 0 } else { MAX_CHAINS + 1 };
+            let each = runs.iter().filter_map(|it| name_in(&values.slice(it.start, 1)));
+            names.extend(each.unique().take(room).map(|it| ChainName::new(&it)));
+            Ok(())
+        };
+        blocks::scan(input.clone(), wanted, block_column, None, add).await?;
+    }
+    let is_told = (1..=MAX_CHAINS).contains(&names.len());
+    Ok(if is_told { names } else { folder.map(ChainName::new).into_iter().collect() })
 }
 
 /// None unless files with these columns may give both a block's hash and its parent's.

@@ -155,7 +155,8 @@ pub async fn begin(
     }
 
     if let Some(from) = previous.as_ref().and_then(|it| it.listing.keep_from) {
-        pruned::refuse_new_chain((&files, &kept), from)?;
+        let known = appended.map_or(&[][..], |it| &it.columns);
+        pruned::refuse_new_chain((&files, &kept), (known, &block_column), from).await?;
         if flags.append && files.len() == given {
             pruned::refuse_if_all(&files, from)?;
         }

@@ -3,8 +3,9 @@
 
 use std::collections::BTreeSet;
 
-use rebundle_model::Problem;
 use rebundle_model::chains::ChainName;
+use rebundle_model::schema::SourceColumn;
+use rebundle_model::{Problem, ProblemKind};
 
 use crate::{File, chains};
 
@@ -26,17 +27,36 @@ pub fn refuse_if_all(files: &[File], from: u64) -> Result<(), Problem> {
     .hint(WAY_ON))
 }
 
-/// A pruning leaves files of each chain.
-pub fn refuse_new_chain((new, kept): (&[File], &[File]), from: u64) -> Result<(), Problem> {
-    let chain = |it: &File| chains::of_folder(&it.input.file).map(ChainName::new);
-    let left = new.iter().chain(kept).filter(|it| !is_pruned(it, from));
-    let left = BTreeSet::from_iter(left.filter_map(chain));
-    match new.iter().filter_map(chain).find(|it| !left.is_empty() && !left.contains(it)) {
-        None => Ok(()),
-        Some(ChainName(name)) => Err(Problem::invalid(format!(
-            "all files of chain `{name}` end before block {from}, and the source's earlier blocks \
-             have been pruned"
-        ))
-        .hint(WAY_ON)),
+/// A pruning leaves files of each chain. The `kept` files have the `known` columns.
+pub async fn refuse_new_chain(
+    (new, kept): (&[File], &[File]),
+    (known, block_column): (&[SourceColumn], &str),
+    from: u64,
+) -> Result<(), Problem> {
+    let later = Vec::from_iter(kept.iter().chain(new).filter(|it| !is_pruned(it, from)));
+    let (mut left, mut unread) = (BTreeSet::new(), later.into_iter().rev());
+    for file in new {
+        if !is_pruned(file, from) {
+            continue;
+        }
+        let own = chains::named_by(file, known, block_column).await?;
+        let Some(ChainName(name)) = own.first() else { continue };
+        while left.is_disjoint(&own)
+            && let Some(later) = unread.next()
+        {
+            match chains::named_by(later, known, block_column).await {
+                Err(outage) if outage.kind == ProblemKind::Unavailable => return Err(outage),
+                // A file of the source may have been deleted.
+                found => left.extend(found.unwrap_or_default()),
+            }
+        }
+        if !left.is_empty() && left.is_disjoint(&own) {
+            return Err(Problem::invalid(format!(
+                "all files of chain `{name}` end before block {from}, and the source's earlier \
+                 blocks have been pruned"
+            ))
+            .hint(WAY_ON));
+        }
     }
+    Ok(())
 }

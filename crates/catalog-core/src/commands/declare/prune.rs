@@ -8,7 +8,7 @@ use rebundle_model::api::tables::Import;
 use rebundle_model::chains::ChainName;
 use rebundle_model::declarations::Declare;
 use rebundle_model::table::Listing;
-use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Problem, TableName};
+use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Problem, TableName, list_ranges};
 
 use crate::commands::requests::Edit;
 use crate::commands::tables::{self, PagedImport};
@@ -50,13 +50,13 @@ pub(crate) fn plan(records: &dyn Records, name: TableName, request: Declare) -> 
         return Ok(Edit::Declare(name, Declare { keep_from: Some(from), ..request }));
     }
     refuse_to_lose_a_chain(records, (&table, &listing), from)?;
-    let readers = readers(records, &table, from)?;
     let marks = inputs::import_marks(records, table.id, table.version)?;
     let (gone, going) = (blocks_before(before), BlockRange { start: before, end: from }.into());
     let earlier = Pruned::load(records, table.id)?;
     let mut last = marks::within(&earlier.marks.map(), &gone.bundles());
     last.extend(marks::within(&marks, &BlockSet::bundles(&going)));
     let blocks = listing.coverage().blocks.intersection(&going);
+    let readers = readers(records, (&table, from), &blocks)?;
     let blocks = blocks.union(&earlier.blocks.intersection(&gone));
     let pruned = Pruned { blocks, marks: Marks::of(&last) };
     listing.prune(from);
@@ -131,8 +131,12 @@ fn or_up_to(records: &dyn Records, import: &Table, end: u64) -> Result<String> {
     })
 }
 
-/// Those of production. Refused if the later rows of one would need the blocks before that one.
-fn readers(records: &dyn Records, import: &Table, from: u64) -> Result<Vec<Table>> {
+/// Those of production. Refused if the later rows of one would need the blocks that are `going`.
+fn readers(
+    records: &dyn Records,
+    (import, from): (&Table, u64),
+    going: &BlockSet,
+) -> Result<Vec<Table>> {
     let is_import = |input: &Input| input.name == import.name || input.id == import.id;
     let mut readers = Vec::new();
     for table in load::tables(records)?.into_iter().filter(|it| !it.is_import()) {
@@ -148,6 +152,14 @@ fn readers(records: &dyn Records, import: &Table, from: u64) -> Result<Vec<Table
         for recipe in recipes.filter(|it| it.tables().any(is_import)) {
             let is_whole = recipe.whole.iter().any(is_import);
             refuse_if_needed(records, (import, from), (&table, recipe), is_whole)?;
+        }
+        let unknown = found.unknown.iter().map(|it| (&it.claimed, &it.bundles));
+        for (runs, bundles) in found.bundles.iter().chain(unknown) {
+            let steps = runs.iter().map(|it| history.recipe(*it)).collect_vec();
+            if steps.iter().flat_map(|it| &it.inputs).any(is_import) {
+                let claimed = going.intersection(&bundles.into());
+                refuse_if_awaited(records, (import, &claimed), (&table, &steps))?;
+            }
         }
         readers.push(table);
     }
@@ -189,6 +201,35 @@ fn refuse_if_needed(
          a chain of `{lower}` has yet to reach"
     ))
     .hint(format!("copy it to a table, and take the union of that{}", or_up_to(records, import, end)?)))
+}
+
+/// Refuses to prune `blocks` that a `table` is to make in these `steps` once another source has them. Nothing
+/// tells a source that lags from one that has ended.
+fn refuse_if_awaited(
+    records: &dyn Records,
+    (import, blocks): (&Table, &BlockSet),
+    (table, steps): (&Table, &[&Recipe]),
+) -> Result<()> {
+    for (step, input) in steps.iter().flat_map(|step| step.inputs.iter().map(move |it| (step, it)))
+    {
+        let source = input.table_now(records)?.filter(|it| ![import.id, table.id].contains(&it.id));
+        let Some(source) = source else { continue };
+        let has = Pinned::now(records, &source).blocks()?;
+        let skips_gaps = step.asked.as_ref().is_some_and(|it| it.skip_gaps);
+        let start = has.hull().map_or(0, |it| if skips_gaps { it.end } else { it.start });
+        let awaited = blocks.difference(&blocks_before(start)).difference(&has);
+        let Some(first) = awaited.hull() else { continue };
+        let (name, reader, other) = (&import.name, &table.name, &source.name);
+        let (list, or) = (list_ranges(awaited.ranges()), or_up_to(records, import, first.start)?);
+        return Err(Problem::conflict(format!(
+            "`{name}` cannot be pruned yet: `{reader}` needs its blocks {list} once `{other}` has them"
+        ))
+        .hint(format!(
+            "import what is missing, and `rebundle refresh {name} --downstream`. If an import has no \
+             rows there, repeat its last append with `--blocks {first}`{or}"
+        )));
+    }
+    Ok(())
 }
 
 impl Pruning {

@@ -67,14 +67,70 @@ fn a_join_to_a_growing_table_that_is_read_whole_stops_no_pruning() {
     assert_rows(&cluster, "t", &[(0..4000, PLUS)]);
 }
 
-#[test]
-fn a_joined_source_that_has_ended_stops_no_pruning_and_blocks_the_table_if_it_goes_on() {
-    let cluster = logs("", &[0..1000, 1000..2000, 2000..3000]);
+/// `logs` has 3,000 blocks, and `txs` and `t` the first 1,000.
+fn with_a_lagging_source(function: &str) -> Cluster {
+    let cluster = logs("", &[0..1000]);
     grow(&cluster, "txs", 0..1000, PLUS);
-    run(&cluster, "t", JOIN, "--blocks 0:1000").exits(0);
-    run(&cluster, "t", JOIN, "").exits(0);
-    cluster.ok("declare logs --keep-from 2000");
+    run(&cluster, "t", function, "").exits(0);
+    grow(&cluster, "logs", 1000..2000, PLUS);
+    grow(&cluster, "logs", 2000..3000, PLUS);
     cluster.ok("refresh t");
+    cluster
+}
+
+#[test]
+fn a_pruning_waits_for_another_source_that_lags_or_has_a_gap() {
+    for (function, arms) in [(JOIN.into(), 1), (union("logs", "txs"), 2)] {
+        let cluster = with_a_lagging_source(&function);
+        let prune = || cluster.run("declare logs --keep-from 2000");
+        prune().exits(2).says("`t` needs its blocks 1000:2000 once `txs` has them");
+        prune().says("`rebundle declare logs --keep-from 1000`");
+        cluster.ok("declare logs --keep-from 1000");
+        grow(&cluster, "txs", 2000..3000, PLUS);
+        prune().exits(2).says("`t` needs its blocks 1000:2000");
+        grow(&cluster, "txs", 1000..2000, PLUS);
+        cluster.ok("refresh logs --downstream");
+        prune().exits(0);
+        assert_rows(&cluster, "t", &vec![(0..3000, PLUS); arms]);
+    }
+}
+
+#[test]
+fn a_pruning_waits_for_a_lagging_source_that_is_read_whole() {
+    let cluster = logs("", &[0..1000]);
+    grow(&cluster, "txs", 0..1000, PLUS);
+    let function = "select l.block_number, p.n from logs l left join txs p on p.n = l.n";
+    run(&cluster, "t", function, "").exits(0);
+    grow(&cluster, "logs", 1000..2000, PLUS);
+    grow(&cluster, "logs", 2000..3000, PLUS);
+    cluster.run("refresh t");
+    cluster.run("declare logs --keep-from 2000").exits(2).says("blocks 1000:2000");
+    grow(&cluster, "txs", 1000..3000, PLUS);
+    cluster.ok("refresh t");
+    cluster.ok("declare logs --keep-from 2000");
+    assert_rows(&cluster, "t", &[(0..3000, PLUS)]);
+}
+
+#[test]
+fn a_source_that_is_said_to_be_quiet_or_is_not_asked_for_stops_no_pruning() {
+    let cluster = with_a_lagging_source(JOIN);
+    run(&cluster, "early", JOIN, "--blocks 0:1000").exits(0);
+    cluster.run("declare logs --keep-from 2000").exits(2).says("`t`").says("`--blocks 1000:2000`");
+    let last = export(&cluster, 0..1000, PLUS, Shown::Id);
+    cluster.ok(&format!("import txs {last} --append --blocks 1000:2000"));
+    cluster.ok("refresh logs --downstream");
+    cluster.ok("declare logs --keep-from 2000");
+    grow(&cluster, "txs", 2000..3000, PLUS);
+    cluster.ok("refresh t");
+    assert_rows(&cluster, "t", &[(0..1000, PLUS), (2000..3000, PLUS)]);
+}
+
+#[test]
+fn a_table_that_was_away_while_a_source_lagged_is_blocked_once_that_goes_on() {
+    let cluster = with_a_lagging_source(JOIN);
+    for line in ["drop t", "declare logs --keep-from 2000", "restore t", "refresh t"] {
+        cluster.ok(line);
+    }
 
     grow(&cluster, "txs", 1000..3000, PLUS);
     cluster
@@ -162,6 +218,28 @@ fn a_pruning_takes_no_chain_of_its_import_and_an_append_is_never_all_passed_over
     write(10, 0..1000);
     cluster.run("import logs in --append").exits(2).says("all files of chain `10`");
     cluster.run("import logs in/chain_id=1/x__0_to_999.parquet --append").exits(2).says("pruned");
+}
+
+#[test]
+fn a_new_chain_that_only_a_column_names_is_not_taken_for_pruned_files() {
+    let cluster = Cluster::start("");
+    let write = |name: &str, chain: i64, start: i64| {
+        let end = start + 1000;
+        let query = format!(
+            "select b as block_number, b as n, {chain} as chain_id from range({start}, {end}) r(b)"
+        );
+        write_query(&cluster, &format!("in/{name}__{start}_to_{}", end - 1), &query);
+    };
+    (0..3).for_each(|it| write("x", 1, it * 1000));
+    cluster.ok("import logs in");
+    cluster.ok("declare logs --keep-from 2000");
+    cluster.ok("import logs in --append");
+    write("x", 1, 3000);
+    write("young/x", 130, 0);
+    cluster.run("import logs in --append").exits(2).says("all files of chain `130`");
+    std::fs::remove_dir_all(cluster.path("in/young")).unwrap();
+    cluster.ok("import logs in --append");
+    assert_eq!(super::rows_of(&cluster, "logs"), 2000);
 }
 
 #[test]
