@@ -39,20 +39,20 @@ pub fn of_doubts(txn: &mut Txn, visit: &Visit) -> Result<Next> {
     for (Doubt { taken_by: (raiser, version), from, blocks }, record) in
         doubts.iter().zip(&mut stored)
     {
-        if from.is_some() || blocks.is_empty() {
+        if from.is_some() || blocks.is_empty() || record["cleared"][0].is_null() {
             continue;
         }
         let Some(reorg) = revision(txn, *raiser, *version)? else { continue };
         let raised = txn.find::<Vec<Doubt>>(&format!("witnessed/{raiser}"))?.unwrap_or_default();
+        if !has_reader_before(txn, *raiser, *version)? {
+            continue;
+        }
         let mut kept = Vec::new();
         for cleared in record["cleared"].as_array().into_iter().flatten() {
             let own = TableVersion(cleared[0].as_u64().unwrap_or_default());
             let was_a_reorg =
                 raised.iter().any(|it| it.taken_by == (import, own) && !it.blocks.is_empty());
-            if was_a_reorg
-                || revision(txn, import, own)? > Some(reorg)
-                || !has_reader_before(txn, *raiser, *version)?
-            {
+            if was_a_reorg || revision(txn, import, own)? > Some(reorg) {
                 kept.push(cleared.clone());
             }
         }
