@@ -26,6 +26,7 @@ pub mod repair;
 pub mod requests;
 pub mod reservations;
 pub mod restore;
+pub mod resume;
 pub mod runs;
 pub mod stages;
 pub mod tables;

@@ -208,7 +208,7 @@ impl Derived<'_> {
 
 /// The bundles in which the second state of an import may have rows that the first lacks: among the blocks that
 /// the first was sure of or spanned, and only beyond them.
-fn gains(
+pub fn gains(
     records: &dyn Records,
     import: TableId,
     sides: [Stamps; 2],

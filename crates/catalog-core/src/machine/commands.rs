@@ -6,8 +6,8 @@ use super::{Catalog, Moment};
 use crate::commands::faults::FaultPlayer;
 use crate::commands::{
     amendments, applies, block_hashes, censuses, checksums, collect, declare, expire, faults,
-    hash_keys, late_counts, pending_censuses, repair, reservations, restore, stages, tables,
-    unchanged, uploads,
+    hash_keys, late_counts, pending_censuses, repair, reservations, restore, resume, stages,
+    tables, unchanged, uploads,
 };
 use crate::panics;
 use crate::state::records::Table;
@@ -85,7 +85,7 @@ impl Catalog {
                     reservations::withdraw(txn, &run, owner.as_ref(), up_to).map(Answer::Withdrawal)
                 }
                 Command::Resume(run, request) => {
-                    reservations::fence_undos(txn, &run, request).map(|()| Answer::Done)
+                    resume::prepare(txn, &run, request).map(|()| Answer::Done)
                 }
                 Command::Amend(it) => amendments::amend(txn, &it).map(|()| Answer::Done),
                 Command::Expire(table) => expire::expire(txn, table, config.retention),

@@ -22,6 +22,9 @@ pub struct Survey {
     pub replacers: BTreeMap<TableId, TableId>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub short_exports: Vec<ShortExport>,
+    /// The run's bundles in which each import was not complete after all, as its last resume found.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub refuted: BTreeMap<TableId, BundleSet>,
 }
 
 /// An `import` that may be a second export `of` another, and has fewer rows.

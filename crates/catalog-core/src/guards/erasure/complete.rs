@@ -65,6 +65,8 @@ impl Replacement {
         let (counts, mut found) =
             (|it: &TableId| !behind.chains.concern(*it, bundle), Reasons::default());
         own.chain(whole).filter(counts).for_each(|it| found.add_unvouched(&self.imports[&it]));
+        let mut refuted = behind.survey.refuted.iter().filter(|it| it.1.contains(bundle));
+        found.outgrown = refuted.find(|it| counts(it.0)).map(|it| self.imports[it.0].name.clone());
         let lags = behind.survey.lags.iter().filter(|it| it.outdated.contains(bundle));
         found.outdated.extend(lags.filter(|it| counts(&it.import)).map(|it| self.remedy(it)));
         found

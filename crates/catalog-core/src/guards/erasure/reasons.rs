@@ -25,8 +25,8 @@ pub struct Reasons {
     pub changes_chains: bool,
     /// The target, if it has yet to take a reorg.
     forked: Option<TableName>,
-    /// An import that was declared only once it had other files than the run reads.
-    outgrown: Option<TableName>,
+    /// An import that is complete, if at all, only with other files than the run reads.
+    pub outgrown: Option<TableName>,
 }
 
 /// For a derived `source` that is older than an `import`.
@@ -57,6 +57,7 @@ impl Reasons {
         self.unvouched.is_empty()
             && self.outdated.is_empty()
             && self.second_exports.is_empty()
+            && self.outgrown.is_none()
             && !self.changes_chains
     }
 
@@ -99,8 +100,9 @@ impl Reasons {
         if let Some(import) = &self.outgrown {
             return Unproven {
                 cause: format!("`{import}` has changed since this run read it"),
-                way_on: "its declaration came later, and holds for its present files; close the run if it is open"
-                    .into(),
+                way_on:
+                    "only its present files can be taken for complete; close the run if it is open"
+                        .into(),
             };
         }
         let (mut causes, mut commands, mut steps) = (Vec::new(), Vec::new(), Vec::new());
