@@ -66,10 +66,27 @@ A `--from-block` at or beyond the import's end compares nothing, and counts as a
 The price is one `--from-block` or `--blocks` for each import without hashes after each reorg, also for one that stays behind the tip. A job that always
 passes `--blocks` to such an import never waits, and one that meets no reorg needs no option.
 
+## Imports with hashes, where they are quiet
+
+A block without rows has no hash. So a changed hash now puts every other import of the chain in doubt, from that block to the first of its files that has a later row.
+
+| Question | Option | Finding |
+|---|---|---|
+| Are later appends in doubt too? | Yes, as without hashes | Every import with hashes would need an option after every reorg |
+| | **No** | Chosen |
+| Is an import with a later row doubted? | No | With two sparse imports, the second to take a reorg would doubt the first, since nothing records that it is the same reorg |
+| | **In no blocks** | Chosen. That stops no join, and lets the same N name the reorg |
+| What ends a follower's doubt? | Its next file | An exporter that extracts nothing again would pass, and that is the bug |
+| | A file written after the doubt | Both datasets are usually written before either follower looks |
+| | **Having seen the first doubted block written twice** | Chosen |
+
+The cost falls on an exporter that first extracts a quiet block after the reorg, and whose file is imported before the other import takes it. Its folder is byte for byte that of
+one which missed the new fork's rows, so no rule can pass one and stop the other. Its joins wait until the block is written again, or named in `--blocks`. So do those of a follower that was stopped while an overwrite happened.
+
 ## What is still not seen
 
 - Two appends at the same moment do not compare their shared columns, since neither sees the other's blocks.
-- Of two imports with hashes, one with no rows from N on is not in doubt, though the new fork may have some.
+- An import with hashes is not in doubt in the quiet blocks that it gains after another's reorg, nor before a later row in a file whose name gives no range.
 - A first import is taken to be on the others' fork. So are new blocks, until some import takes a reorg or [a shared hash differs](bugs/appends-of-two-forks-are-joined.md).
 
 ## Stored records

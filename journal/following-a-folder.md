@@ -25,7 +25,21 @@ has kept them for the guards all along. Without those, a late copy of an orphane
 ## What a missing hash means
 
 In logs, a block with no rows has no hash. That shows a fork only if a *name* says that the file holds all of the block. For files without names it could as well be a shard, or a file that came late,
-and to retract on that guess would lose rows.
+and to retract on that guess would lose rows. A shard is compared in this way with the same shard of another load. If rows have only moved to another shard, that one brings them back.
+
+## What times may decide
+
+Take files A and B that disagree, and then C, which shares no hash with either and names no parent. If B was a reorg and C follows it, or B was a late orphan and C follows A, the
+folder has the same bytes. So no rule is right in both, and one that waits stops every reorg of logs.
+
+| Option | Finding |
+|---|---|
+| Wait at every fork until a later file links to one side | Files that are cut at ranges never link |
+| Take a fork that comes back like any reorg | An upload of the old fork that was under way would take the source back |
+| **Times choose the tip, and all other evidence can stop that** | Chosen. A next file with an overlap or a parent confirms the choice, or makes the follower wait. One without is an append like any other, and rests on the same assumption |
+
+A file with retracted hashes used to pass for a late copy whenever the present fork's file was still there. Now that needs evidence: a later file that shares a hash with the source, or
+later blocks of the source that no new file disputes. An exporter whose chain has gone back writes all of those again.
 
 ## Not measured
 

@@ -59,7 +59,6 @@ const BYTES_PER_UPLOAD: u64 = 2 << 10;
     refresh::lineage,
     chains::refuse_forks,
     chains::of_import,
-    crate::import::reorgs::taken_reorgs,
     mend_metadata,
     crate::verify::verify,
     job,
@@ -113,7 +112,6 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/stages", get(stages::list_stages))
         .route("/api/v1/stages/{stage}", get(stages::show_stage).delete(stages::drop_stage))
         .route("/api/v1/tables/{table}/hashes", post(chains::of_import))
-        .route("/api/v1/tables/{table}/reorgs", post(crate::import::reorgs::taken_reorgs))
         .route("/api/v1/forks", post(chains::refuse_forks))
         .route("/api/v1/tables/{table}/stale", get(refresh::stale))
         .route("/api/v1/tables/{table}/mend-metadata", post(mend_metadata))

@@ -9,7 +9,6 @@ pub mod ledger;
 mod other_chains;
 pub mod pages;
 mod recall;
-pub mod reorgs;
 mod retraction;
 pub mod tip;
 

@@ -19,7 +19,6 @@ use futures::future::join_all;
 use rebundle_model::api::drafts::{Draft, DraftRequest};
 use rebundle_model::api::import_pages;
 use rebundle_model::api::nodes::{CatalogPressure, Faults, NodeStatus, Role};
-use rebundle_model::api::reorgs::TakenReorg;
 use rebundle_model::api::revisions::Collection;
 use rebundle_model::api::runs::{
     BundleDetail, Cancelled, DryRun, FunctionRun, ListQuery, RunLogs, RunStatus, StatusQuery,
@@ -250,11 +249,6 @@ impl Client {
     /// Of at most [`rebundle_model::chains::MAX_BUNDLES_OF_HASHES`] bundles.
     pub async fn hashes(&self, import: &TableName, bundles: &BundleSet) -> Result<ImportHashes> {
         let request = Request::new(Method::POST, format!("tables/{import}/hashes"), Effect::Reads);
-        self.catalog(request.json(bundles).taking(SLOW)).await
-    }
-
-    pub async fn reorgs(&self, import: &TableName, bundles: &BundleSet) -> Result<Vec<TakenReorg>> {
-        let request = Request::new(Method::POST, format!("tables/{import}/reorgs"), Effect::Reads);
         self.catalog(request.json(bundles).taking(SLOW)).await
     }
 

@@ -160,6 +160,19 @@ pub struct ImportHashes {
     /// Those that a reorg has taken, and that it does not have again.
     #[schema(value_type = Vec<Vec<u64>>)]
     pub retracted: Vec<(u64, Fingerprint)>,
+    /// Those that took any of these blocks, oldest first.
+    pub reorgs: Vec<TakenReorg>,
+    /// The blocks that another import's reorg has put in doubt.
+    pub doubted: BlockSet,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TakenReorg {
+    /// The first block that it retracted.
+    pub from: u64,
+    /// What the import had from there on, in order. It may have some of them again.
+    #[schema(value_type = Vec<Vec<u64>>)]
+    pub hashes: Vec<(u64, Fingerprint)>,
 }
 
 /// Where two sets of a source's files part, in some blocks.

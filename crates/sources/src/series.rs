@@ -24,6 +24,8 @@ pub struct Label {
     pub is_part: bool,
     /// It is a part, or its name is a shard's.
     pub is_shard: bool,
+    /// What tells it from the other shards of its blocks. A name without blocks may be any shard's.
+    pub shard: String,
     /// It is a shard, or in a partition.
     pub is_share: bool,
 }
@@ -78,6 +80,7 @@ impl Layout {
             has_round_end: named.is_some_and(|it| it.has_round_end && Some(it.blocks) == blocks),
             is_part,
             is_shard,
+            shard: named.map_or(name, |it| if is_shard { it.rest } else { "" }).into(),
             is_share: is_shard || is_in_a_share,
         }
     }

@@ -37,9 +37,11 @@ pub(crate) fn renew(txn: &mut Txn, import: &Table, renewal: &Renewal) -> Result<
         }
     }
     let others = renewal.neighbours.iter().chain(renewal.rivals.iter().map(|it| &it.0));
-    let imports = others.map(|it| it.import).chain([import.id]);
+    let imports = others.map(|it| it.import).chain(renewal.quiet.iter().map(|it| it.0));
     let end = coverage::of(txn, import)?.known.end();
-    Ledger::edit(txn, imports, |it| it.renew((import.id, import.version), end, &renewal))
+    Ledger::edit(txn, imports.chain([import.id]), |it| {
+        it.renew((import.id, import.version), end, &renewal)
+    })
 }
 
 /// For an `import` that has been given the files of an `earlier` version again.

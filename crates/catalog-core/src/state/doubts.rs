@@ -4,6 +4,8 @@
 //! block N on puts the others' blocks from there in doubt. That includes those that they gain later, whose
 //! files may be older than the reorg. Each ends it by naming those blocks in an import. If it does so from N
 //! too, it has taken the same reorg, and raises no doubt on those that have.
+//!
+//! Where both have hashes, only the blocks are in doubt in which the other has no rows to show its fork.
 
 use std::collections::BTreeMap;
 
@@ -39,7 +41,7 @@ pub struct Doubt {
     /// Up to here the reorg is known to reach, so these blocks are in doubt whenever they come.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     until: Option<u64>,
-    /// Where its blocks ended.
+    /// Where its blocks ended. None if later ones are not in doubt.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     had_until: Option<u64>,
     /// A column that both imports have shows two forks.
@@ -63,6 +65,8 @@ pub struct Renewal {
     pub neighbours: Vec<Neighbour>,
     /// Those that it has been compared with.
     pub leaders: Vec<Leader>,
+    /// The other imports that have hashes, each with the blocks in which none of those shows its fork.
+    pub quiet: Vec<(TableId, BlockSet)>,
     /// Without any reorg, a shared column shows each of these to be on another fork, from that block on.
     pub rivals: Vec<(Neighbour, u64)>,
 }
@@ -99,6 +103,12 @@ impl Doubt {
         }
     }
 
+    /// One without `blocks` stops no join, and tells later which imports have taken the same reorg.
+    fn in_blocks(taken_by: (TableId, TableVersion), from: u64, blocks: &BlockSet) -> Self {
+        let (from, blocks, cleared) = (Some(from), blocks.clone(), Vec::new());
+        Self { taken_by, from, blocks, until: None, had_until: None, is_disputed: false, cleared }
+    }
+
     pub fn from(&self) -> u64 {
         self.from.or(self.blocks.hull().map(|it| it.start)).unwrap_or_default()
     }
@@ -133,11 +143,14 @@ impl Doubt {
     fn merge(&mut self, later: Self) {
         let version = self.last_cleared().max(later.last_cleared());
         let awaited = [&*self, &later].into_iter().filter(|it| !it.awaited().is_empty());
-        let open = awaited
-            .fold(BlockSet::default(), |all, it| all.union(&it.unrenewed(onwards(it.from()))));
+        let open = awaited.fold(BlockSet::default(), |all, it| {
+            let grows = it.had_until.is_some();
+            all.union(&if grows { it.unrenewed(onwards(it.from())) } else { it.open() })
+        });
         let named = [&*self, &later].map(|it| (it.awaited().is_empty(), it.from()));
         self.from = named.into_iter().min().map(|it| it.1);
         self.until = self.until.max(later.until).max(Some(later.from().saturating_add(1)));
+        self.had_until = self.had_until.or(later.had_until);
         self.blocks = self.blocks.union(&later.blocks);
         self.cleared = vec![(version, onwards(0).difference(&open))];
     }
@@ -252,12 +265,16 @@ impl Ledger {
             self.of(other.import).push(Doubt::new(taken_by, *from, end.min(other.end), other));
         }
         let Some(from) = renewal.from else { return };
-        for other in renewal.neighbours.iter().filter(|it| renewal.is_reorg || it.is_disputed) {
-            let doubts = self.of(other.import);
+        let unhashed = renewal.neighbours.iter().filter(|it| renewal.is_reorg || it.is_disputed);
+        let unhashed =
+            unhashed.map(|it| (it.import, Doubt::new(taken_by, from, renewal.until, it)));
+        let quiet = renewal.quiet.iter().map(|it| (it.0, Doubt::in_blocks(taken_by, from, &it.1)));
+        for (other, doubt) in unhashed.chain(quiet) {
+            let doubts = self.of(other);
             // It is recorded as ended, so that undoing that version opens it.
-            let taken = doubts.has_taken(other.import, &same).filter(|_| !other.is_disputed);
-            let cleared = Vec::from_iter(taken.map(|it| (it, onwards(0))));
-            doubts.push(Doubt { cleared, ..Doubt::new(taken_by, from, renewal.until, other) });
+            let taken = doubts.has_taken(other, &same).filter(|_| !doubt.is_disputed);
+            doubts
+                .push(Doubt { cleared: Vec::from_iter(taken.map(|it| (it, onwards(0)))), ..doubt });
         }
     }
 

@@ -1,11 +1,11 @@
 //! The hashes that an import has for its blocks, and those that reorgs have taken from it.
 
 use itertools::Itertools;
-use rebundle_model::api::reorgs::TakenReorg;
-use rebundle_model::chains::{Fingerprint, ImportHashes};
-use rebundle_model::{BundleSet, TableId, TableName};
+use rebundle_model::chains::{Fingerprint, ImportHashes, TakenReorg};
+use rebundle_model::{BlockSet, BundleSet, TableId, TableName};
 
 use crate::state::censuses::Stamps;
+use crate::state::doubts::Doubts;
 use crate::state::retractions::Retractions;
 use crate::state::store::Typed;
 use crate::state::{keys, load};
@@ -23,19 +23,18 @@ pub fn of_import(
         table.id,
         &Stamps::load(records, table.id, table.version)?.within(bundles),
     )?;
-    let reorgs = reorgs(records, name, bundles)?;
-    let mut retracted = reorgs.into_iter().flat_map(|it| it.hashes).collect_vec();
+    let reorgs = reorgs(records, table.id, bundles)?;
+    let mut retracted = reorgs.iter().flat_map(|it| &it.hashes).copied().collect_vec();
     retracted.retain(|it| present.binary_search(it).is_err());
-    Ok(ImportHashes { version: table.version, present, retracted })
+    let doubts = Doubts::load(records, table.id)?;
+    let doubted = BlockSet::from_iter(doubts.iter().flat_map(|it| it.open().ranges().to_vec()));
+    let doubted = doubted.intersection(&bundles.into());
+    Ok(ImportHashes { version: table.version, present, retracted, reorgs, doubted })
 }
 
 /// Those that took any of these `bundles`' blocks, oldest first.
-pub fn reorgs(
-    records: &dyn Records,
-    name: &TableName,
-    bundles: &BundleSet,
-) -> Result<Vec<TakenReorg>> {
-    let (import, mut found) = (load::table(records, name)?.id, Vec::new());
+fn reorgs(records: &dyn Records, import: TableId, bundles: &BundleSet) -> Result<Vec<TakenReorg>> {
+    let mut found = Vec::new();
     for retraction in Retractions::load(records, import)?.standing() {
         let taken = retraction.taken();
         let within = bundles.intersection(&taken.bundles());

@@ -1,5 +1,6 @@
 //! Whether a source's next version is on another fork: by its block hashes, or else by its rows.
 
+mod quiet;
 mod shared_columns;
 
 use std::slice::from_ref;
@@ -56,7 +57,7 @@ impl Versions<'_> {
         };
         let (from, id, stamps) = (retraction.blocks.start, table.id, self.stamps.clone());
         let find = move |it: &dyn Records| {
-            let neighbours = chains::neighbours(it, (&table, &stamps), from)?;
+            let neighbours = chains::neighbours(it, (&table, &stamps), from, false)?;
             let others = Vec::from_iter(neighbours.iter().map(|it| it.0.id));
             let leaders = Doubts::leaders(it, (id, from), &others)?;
             Ok((neighbours, leaders, read::declarations(it, id)?.stamps))
@@ -65,11 +66,13 @@ impl Versions<'_> {
         let is_stamp = |it: &SourceColumn| declared.contains(&it.name);
         let (mut renewed, mut is_reorg) = (retraction.taken(), true);
         let known = self.old.listing.coverage().known;
+        let mut fork = Some(from);
         if is_declared {
             renewed = BlockRange { start: from, end: u64::MAX }.into();
             let found =
                 self.compare(shared, caller, &renewed.intersection(&known), is_stamp).await?;
             retraction.same_until = found.same_until(&renewed, &known);
+            fork = found.first_change;
             // An import that ended before the reorg has nothing to compare.
             is_reorg =
                 found.first_change.is_some() || !found.unread.is_empty() || known.end() <= from;
@@ -81,6 +84,7 @@ impl Versions<'_> {
             is_reorg,
             neighbours: Vec::new(),
             leaders,
+            quiet: self.quiet_imports(shared, fork).await?,
             rivals: Vec::new(),
         };
         for (table, mut other) in neighbours {

@@ -8,7 +8,6 @@ pub mod lineage;
 pub mod nodes;
 pub mod receipts;
 pub mod refresh;
-pub mod reorgs;
 pub mod repair;
 pub mod reservations;
 pub mod revisions;

@@ -13,11 +13,13 @@ use crate::state::load;
 use crate::state::records::Table;
 use crate::{Records, Result};
 
-/// Of an `import` that retracts its blocks from that one on, and will have these `stamps`.
+/// Of an `import` that retracts its blocks from that one on, and will have these `stamps`: those that hashes can
+/// compare with it, or those that they cannot.
 pub fn neighbours(
     records: &dyn Records,
     (import, stamps): (&Table, &Stamps),
     from: u64,
+    by_hashes: bool,
 ) -> Result<Vec<(Table, Neighbour)>> {
     let present = |it: &Table| chains_in(records, it, &Stamps::load(records, it.id, it.version)?);
     let (own, mut found) =
@@ -28,7 +30,11 @@ pub fn neighbours(
         }
         let its = present(&other)?;
         let hashes_decide = [&own, &its].iter().all(|it| have_hashes(it, &onwards(from)));
-        if !hashes_decide && !are_of_other_chains(&own, &its) {
+        if hashes_decide != by_hashes || are_of_other_chains(&own, &its) {
+            continue;
+        }
+        let [a, b] = [&own, &its].map(|all| Vec::from_iter(all.iter().map(|it| it.chain.clone())));
+        if !by_hashes || !chains::all_differ(records, &a, &b)? {
             let (version, end) = (other.version, coverage::of(records, &other)?.known.end());
             let neighbour = Neighbour { import: other.id, version, end, is_disputed: false };
             found.push((other, neighbour));

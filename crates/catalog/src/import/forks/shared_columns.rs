@@ -57,7 +57,7 @@ impl Versions<'_> {
                 Result::Ok(all.iter().any(|it| it.taken_by.0 == by && !it.open().is_empty()))
             };
             let mut found = Vec::new();
-            for (other, neighbour) in chains::neighbours(it, (&table, &stamps), had)? {
+            for (other, neighbour) in chains::neighbours(it, (&table, &stamps), had, false)? {
                 if had < neighbour.end
                     && !doubts(table.id, other.id)?
                     && !doubts(other.id, table.id)?

@@ -16,7 +16,7 @@ pub struct Extract {
     pub label: Label,
     /// From its first block to its last, by its name or its rows.
     pub span: BlockRange,
-    /// The blocks in which it has every row of its series, so that a missing hash means none.
+    /// The blocks in which it has every row of its series or shard, so that a missing hash means none.
     pub claimed: Option<BlockRange>,
     /// The last block of its span is left to the next file.
     pub is_exclusive: bool,
@@ -45,7 +45,7 @@ impl Extract {
     /// None if it has neither rows nor a name that gives blocks.
     pub fn new(name: String, label: Label, read: Arc<FileHashes>) -> Option<Self> {
         let span = label.blocks.or(rows_of(&read.blocks))?;
-        let claimed = label.blocks.filter(|_| !label.is_part);
+        let claimed = label.blocks;
         Some(Self {
             name,
             label,
@@ -68,8 +68,19 @@ impl Extract {
         self.current().end.min(self.span.end - u64::from(self.is_exclusive))
     }
 
+    /// The blocks in which it has every row of its series.
+    pub fn claimed_alone(&self) -> Option<BlockRange> {
+        self.claimed.filter(|_| !self.label.is_part)
+    }
+
     pub fn is_whole(&self) -> bool {
         self.span.end <= self.until
+    }
+
+    pub fn may_be_a_copy_of(&self, other: &Self) -> bool {
+        let [own, its] =
+            [self, other].map(|it| (it.span, &it.label.series, &it.label.shard, &it.read.blocks));
+        own == its
     }
 
     /// With those that are orphaned.
@@ -100,15 +111,17 @@ impl Extract {
     }
 
     /// Of what is not orphaned of them. Where files `may_be_shards`, a block that only one has shows nothing, unless
-    /// both names claim it.
+    /// both are named as the same share.
     pub fn fork(&self, other: &Self, may_be_shards: bool) -> Option<Fork> {
         let (own, its) = (self.current(), other.current());
         let shared = own.start.max(its.start)..own.end.min(its.end);
         if shared.is_empty() {
             return None;
         }
-        let are_alike = self.label.series == other.label.series;
-        let are_alone = !(may_be_shards || self.label.is_share || other.label.is_share);
+        let (a, b) = (&self.label, &other.label);
+        let is_one_share = a.series == b.series && a.shard == b.shard;
+        let are_alike = is_one_share || a.series == b.series && !(a.is_part || b.is_part);
+        let are_alone = is_one_share || !(may_be_shards || a.is_share || b.is_share);
         let blocks = self.read.blocks.range(shared.clone()).merge(other.read.blocks.range(shared));
         let (mut first, mut proved) = (None, None);
         for block in blocks.map(|it| *it.0).dedup() {

@@ -1,4 +1,5 @@
-//! Imports the files that appear in a folder, reorgs included. What it keeps in memory only saves reading them again.
+//! Imports the files that appear in a folder, reorgs included. All that it needs is in the folder and the source,
+//! but for which files it has seen overwritten.
 
 mod extract;
 mod folder;
@@ -8,6 +9,7 @@ mod orphans;
 mod overlaps;
 mod refuted;
 mod remarks;
+mod repeats;
 mod source;
 
 use std::collections::{BTreeSet, HashMap};
@@ -30,6 +32,7 @@ use self::folder::{FILES_KEPT_FOR, Folder, Standing, State};
 use self::next::{Attempt, Next};
 use self::orphans::File;
 use self::remarks::Remark;
+use self::repeats::Sightings;
 use self::source::{Remembered, Source, end_of};
 use super::copy::copy_blocks;
 use super::cut::examine;
@@ -45,6 +48,7 @@ pub struct Follower {
     folder: Folder,
     source: Option<Version>,
     remembered: Remembered,
+    sightings: Sightings,
 }
 
 struct Version {
@@ -70,6 +74,7 @@ impl Follower {
             folder: Folder::default(),
             source: None,
             remembered: Remembered::new(),
+            sightings: Sightings::default(),
         }
     }
 
@@ -196,7 +201,8 @@ impl Follower {
         let kept_from = source.end.saturating_sub(FILES_KEPT_FOR).max(source.keep_from);
         let old = files.iter().filter(|it| it.extract.span.end <= kept_from);
         let old = old.map(|it| it.extract.name.clone()).collect_vec();
-        let mut next = next::next(files, Source { lost: self.lost(), ..source });
+        let mut next =
+            next::next(files, Source { lost: self.lost(), ..source }, &mut self.sightings);
         next.remarks.append(&mut remarks);
         for (name, seen) in &mut self.folder.files {
             let is_done = next.is_caught_up || standings.get(name) == Some(&Standing::Imported);
@@ -257,6 +263,7 @@ impl Follower {
         let mut options =
             ImportOptions { choice: Some(Choice { files, revision }), ..self.options.clone() };
         options.draft.flags.from_block = attempt.from_block;
+        options.draft.flags.replace = attempt.replaces;
         options.draft.flags.append = attempt.from_block.is_none() && self.source.is_some();
         import(client, &self.table, &options, progress).await
     }

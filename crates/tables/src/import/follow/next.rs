@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use itertools::Itertools;
-use rebundle_model::{BlockRange, BundleId};
+use rebundle_model::{BlockRange, BlockSet, BundleId};
 
 use super::LONGEST_REORG;
 use super::extract::{Extract, doubt_last_blocks};
@@ -15,6 +15,7 @@ use super::orphans::{File, Reorg, Replay};
 use super::overlaps::Overlaps;
 use super::refuted::{Judge, Verdict};
 use super::remarks::Remark;
+use super::repeats::Sightings;
 use super::source::Source;
 
 #[derive(Debug, Default)]
@@ -30,9 +31,12 @@ pub struct Next {
     pub is_caught_up: bool,
 }
 
+#[derive(Clone)]
 pub struct Attempt {
     pub files: Vec<Extract>,
     pub from_block: Option<u64>,
+    /// It may take rows from before a hash that stays.
+    pub replaces: bool,
 }
 
 impl fmt::Debug for Attempt {
@@ -42,13 +46,41 @@ impl fmt::Debug for Attempt {
 }
 
 impl Attempt {
-    fn identity(&self) -> (Vec<String>, Option<u64>) {
-        (self.files.iter().map(|it| it.name.clone()).collect(), self.from_block)
+    fn identity(&self) -> (Vec<String>, Option<u64>, bool) {
+        (self.files.iter().map(|it| it.name.clone()).collect(), self.from_block, self.replaces)
+    }
+
+    /// Whether it keeps hashes that the source has after orphans, and loses only rows of files that another fork's
+    /// disagree with. The new fork's later files have then been appended to the old, and their hashes cover nothing.
+    fn unmixes(&self, source: &Source, may_be_shards: bool) -> bool {
+        let holders = |files: &[Extract], (block, hash)| {
+            files.iter().filter(|it| it.read.blocks.get(&block) == Some(&hash)).count()
+        };
+        let from = self.from_block.unwrap_or(u64::MAX);
+        let loses_only_orphans = |own: &Extract| {
+            let forks = self.files.iter().filter_map(|it| {
+                let fork = it.fork(own, may_be_shards)?.first;
+                // One that only has fewer rows may have been cut short.
+                let mut hashes = it.hashes_from(fork);
+                hashes
+                    .any(|(block, hash)| own.read.blocks.get(&block) != Some(&hash))
+                    .then_some(fork)
+            });
+            let fork = forks.fold(u64::MAX, u64::min);
+            let mut sound = own.hashes_from(from).take_while(|it| it.0 < fork);
+            sound.all(|it| holders(&self.files, it) >= holders(&source.files, it))
+        };
+        let mut hashes = self.files.iter().flat_map(|it| it.hashes_from(from));
+        let is_lost = |it| holders(&self.files, it) == 0;
+        hashes.any(|it| source.has(it))
+            && source.files.iter().flat_map(|it| it.hashes_from(from)).any(is_lost)
+            && source.files.iter().all(loses_only_orphans)
     }
 }
 
-pub fn next(mut files: Vec<File>, mut source: Source) -> Next {
+pub fn next(mut files: Vec<File>, mut source: Source, sightings: &mut Sightings) -> Next {
     doubt_last_blocks(files.iter_mut().map(|it| &mut it.extract).chain(&mut source.files));
+    sightings.add(&files, source.horizon());
     source.attribute_gone_hashes(&files.iter().map(|it| &it.extract).collect_vec());
     let may_be_shards = source.is_sharded() || are_shards(&files);
     for File { extract, is_taken, .. } in &mut files {
@@ -57,7 +89,7 @@ pub fn next(mut files: Vec<File>, mut source: Source) -> Next {
     }
     let mut replay = Replay::new(files, &source, may_be_shards);
     let judge = Judge { files: &replay.files, source: &source, may_be_shards };
-    let verdicts = replay.files.iter().map(|it| judge.verdict(it)).collect_vec();
+    let verdicts = judge.verdicts();
     let mut choice = Choice { source: &source, wait_from: u64::MAX, next: Next::default() };
     let mut undecided = Vec::new();
     for (File { extract, .. }, verdict) in replay.files.iter_mut().zip(verdicts) {
@@ -66,7 +98,9 @@ pub fn next(mut files: Vec<File>, mut source: Source) -> Next {
         let (file, is_share) = (extract.name.clone(), extract.label.is_share || may_be_shards);
         let remark = Remark::SetAside { file, is_share, verdict };
         match verdict {
-            Verdict::MayBeBack(block) | Verdict::Undated(block) => undecided.push((block, remark)),
+            Verdict::MayBeBack(block) | Verdict::Undated(block) => {
+                undecided.push((block, remark, extract.span.start))
+            }
             Verdict::Unreplaced(block) => {
                 choice.wait_from = choice.wait_from.min(block + 1);
                 choice.next.remarks.push(remark);
@@ -75,7 +109,7 @@ pub fn next(mut files: Vec<File>, mut source: Source) -> Next {
         }
     }
     replay.run(&source);
-    let undecided = undecided.into_iter().min_by_key(|it| it.0);
+    let undecided = undecided.into_iter().min_by_key(|(block, _, start)| (*block, *start));
     let reorg =
         replay.reorg().filter(|reorg| undecided.as_ref().is_none_or(|it| reorg.from <= it.0));
     let ties = replay
@@ -89,11 +123,14 @@ pub fn next(mut files: Vec<File>, mut source: Source) -> Next {
         choice.take_reorg(&replay, reorg);
         let undecided = undecided.filter(|_| choice.next.attempts.is_empty());
         choice.next.remarks.extend(undecided.map(|it| it.1));
-    } else if let Some((_, remark)) = undecided {
+    } else if let Some((_, remark, _)) = undecided {
         choice.next.remarks.push(remark);
     } else {
         choice.append(&replay);
         choice.next.is_caught_up = choice.next.attempts.is_empty() && choice.wait_from == u64::MAX;
+        if choice.next.is_caught_up {
+            choice.end_doubts(&replay, &sightings.repeated());
+        }
     }
     choice.next.may_be_shards = may_be_shards;
     let mut next = choice.next;
@@ -150,6 +187,26 @@ impl Choice<'_> {
         for from in [from, lacking, starts] {
             self.replace_from(replay, from, None);
         }
+        let mixed = self.next.attempts.iter().filter(|it| it.unmixes(source, replay.may_be_shards));
+        let again = mixed.map(|it| Attempt { replaces: true, ..it.clone() }).collect_vec();
+        self.next.attempts.extend(again);
+    }
+
+    /// An import from a block in doubt ends that, even with the same rows. Only the exporter can say that they are
+    /// the new fork's, by writing them `again`.
+    fn end_doubts(&mut self, replay: &Replay, again: &BlockSet) {
+        let source = self.source;
+        for &blocks in source.doubted.ranges().iter().filter(|it| source.horizon() <= it.start) {
+            let remarks = self.next.remarks.len();
+            if again.contains(blocks.start) {
+                self.replace_from(replay, blocks.start, None);
+                self.next.attempts.retain(|it| it.files.iter().any(|it| source.end <= it.span.end));
+            }
+            self.next.remarks.truncate(remarks);
+            self.next
+                .remarks
+                .extend(self.next.attempts.is_empty().then_some(Remark::Doubted { blocks }));
+        }
     }
 
     fn append(&mut self, replay: &Replay) {
@@ -162,9 +219,12 @@ impl Choice<'_> {
             }),
         );
         self.replace_lost(replay, u64::MAX);
-        for file in (Gaps { replay, source }).unrefuted_shares() {
+        let unrefuted = Gaps { replay, source }.unrefuted_shares().collect_vec();
+        // One import takes them all.
+        let starts = unrefuted.iter().map(|it| it.span.start.max(it.until));
+        let from = starts.fold(u64::MAX, u64::min).max(source.keep_from);
+        for file in unrefuted {
             self.wait_from = self.wait_from.min(file.span.end);
-            let from = file.span.start.max(file.until).max(source.keep_from);
             self.next.remarks.push(Remark::Unrefuted { file: file.name.clone(), from });
         }
         let mut new = replay.files.iter().filter(|it| self.is_new(it, replay)).collect_vec();
@@ -189,8 +249,8 @@ impl Choice<'_> {
                 vec![files[0].clone()],
                 Overlaps::All.choose(&files),
             ];
-            let ways = ways
-                .map(|files| Attempt { files: [round.clone(), files].concat(), from_block: None });
+            let ways = ways.map(|files| [round.clone(), files].concat());
+            let ways = ways.map(|files| Attempt { files, from_block: None, replaces: false });
             self.next.attempts.extend(ways);
         }
         // An append cannot bring a retracted file back, nor take part of a block's rows once more.
@@ -225,7 +285,7 @@ impl Choice<'_> {
                 && file.span.end + LONGEST_REORG <= it.extract.current().end
         };
         let beside = source.files.iter().filter(|it| it.span.overlaps(file.span)).collect_vec();
-        let is_a_partition = file.claimed.is_some()
+        let is_a_partition = file.claimed_alone().is_some()
             && !beside.is_empty()
             && beside.iter().all(|it| it.label.series != file.label.series);
         let is_late = file.span.end <= source.horizon()
@@ -263,8 +323,9 @@ impl Choice<'_> {
                 let remark = Remark::Gone { file: lost.name.clone(), from };
                 let is_stuck = self.next.attempts.is_empty() && matches!(overlaps, Overlaps::All);
                 self.next.remarks.extend(is_stuck.then_some(remark));
-            } else if wanted.is_none_or(|wanted| files.iter().any(|it| it.name == wanted.name)) {
-                self.next.attempts.push(Attempt { files, from_block: Some(from) });
+            } else if wanted.is_none_or(|wanted| files.iter().any(|it| it.may_be_a_copy_of(wanted)))
+            {
+                self.next.attempts.push(Attempt { files, from_block: Some(from), replaces: false });
             }
         }
     }

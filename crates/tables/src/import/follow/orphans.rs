@@ -67,7 +67,7 @@ impl Replay {
     pub fn run(&mut self, source: &Source) {
         let taken = self.taken_reorgs(source);
         for at in self.files.iter().positions(|it| it.written.is_some()).collect_vec() {
-            let mut side = self.restore(at);
+            let mut side = self.restore(at, |_, _| true);
             let forks = (0..at).filter(|it| !side.contains(it)).filter_map(|older| {
                 let forks = side.iter().filter_map(|it| self.fork(*it, older));
                 Some((older, forks.min()?))
@@ -80,6 +80,11 @@ impl Replay {
             side.extend(self.of_the_same_reorg(at, fork.first, &losers));
             self.add_joined(&mut side, at, fork.first, &losers);
             self.orphan(at, fork, &side, &losers);
+        }
+        // Another partition's exporter may have been spared as being ahead, and so vouches for what it follows.
+        let folder = self.files.iter().positions(|it| it.written.is_some()).collect_vec();
+        for at in folder {
+            self.restore(at, |it, has_lost| !has_lost && it.written.is_some() && it.is_taken);
         }
     }
 
@@ -109,9 +114,12 @@ impl Replay {
     }
 
     /// A file vouches for the orphaned ones whose hashes it has. Gives its place and theirs.
-    fn restore(&mut self, at: usize) -> Vec<usize> {
+    /// Only those are tried that are `wanted`, given whether they have lost to a file that they disagree with.
+    fn restore(&mut self, at: usize, wanted: impl Fn(&File, bool) -> bool) -> Vec<usize> {
         let mut side = vec![at];
-        for older in (0..at).filter(|it| self.losses[*it].is_some()).collect_vec() {
+        let is_open =
+            |it: &usize| self.losses[*it].is_some_and(|loss| wanted(&self.files[*it], loss.1));
+        for older in (0..at).filter(is_open).collect_vec() {
             let (own, its) = (&self.files[at].extract, &self.files[older].extract);
             let whole = || Extract { until: u64::MAX, ..its.clone() };
             if own.is_whole()
@@ -160,11 +168,10 @@ impl Replay {
             losers.iter().chain([&at]).map(|it| self.files[*it].extract.label.series.clone());
         let series = series.collect_vec();
         for (older, file) in self.files[..at].iter_mut().enumerate() {
-            let (has_lost, Extract { label, claimed, .. }) =
-                (losers.contains(&older), &file.extract);
+            let (has_lost, label) = (losers.contains(&older), &file.extract.label);
             let is_tied = file.written == winner.written && !file.is_taken;
             // Its own exporter may be ahead of the winner's. If it is behind, its next file will prove that.
-            let is_apart = claimed.is_some()
+            let is_apart = file.extract.claimed_alone().is_some()
                 && (label.is_share || self.may_be_shards)
                 && !series.contains(&label.series);
             let is_spared =
@@ -217,10 +224,16 @@ impl Replay {
 /// A file that the source has is no newer than those of its later blocks, though it may have been sent again.
 fn date_by_later_blocks(files: &mut [File]) {
     let has_rows = |it: &&mut File| it.extract.is_whole() && !it.extract.read.blocks.is_empty();
-    let taken = files.iter_mut().filter(|it| it.is_taken).filter(has_rows);
-    let mut earliest = None;
-    for file in taken.sorted_by_key(|it| std::cmp::Reverse((it.extract.span.end, it.written))) {
-        earliest = earliest.into_iter().chain(file.written).min();
-        file.written = earliest;
+    let mut taken = files.iter_mut().filter(|it| it.is_taken).filter(has_rows).collect_vec();
+    taken.sort_by_key(|it| std::cmp::Reverse((it.extract.span.end, it.written)));
+    // Each block counts as it was last written, since a fork that has come back has files from both times.
+    let times = taken.iter().flat_map(|file| {
+        file.extract.read.blocks.keys().filter_map(|block| Some((*block, file.written?)))
+    });
+    let (last_written, mut earliest) = (times.into_grouping_map().max(), None);
+    for file in taken {
+        file.written = earliest.into_iter().chain(file.written).min();
+        let own = file.extract.read.blocks.keys().filter_map(|it| last_written.get(it).copied());
+        earliest = earliest.into_iter().chain(own).min();
     }
 }

@@ -1,10 +1,10 @@
 //! Sets aside the files that the source is known to have left, so that none of them passes for a reorg.
 
 use std::collections::BTreeSet;
+use std::iter::zip;
 
 use itertools::Itertools;
-use rebundle_model::api::reorgs::TakenReorg;
-use rebundle_model::chains::Fingerprint;
+use rebundle_model::chains::{Fingerprint, TakenReorg};
 
 use super::extract::Extract;
 use super::folder::{Standing, ending};
@@ -34,8 +34,31 @@ pub struct Judge<'a> {
 }
 
 impl Judge<'_> {
-    /// With the block from which it is set aside.
-    pub fn verdict(&self, file: &File) -> Option<(Verdict, u64)> {
+    /// For each file, with the block from which it is set aside.
+    pub fn verdicts(&self) -> Vec<Option<(Verdict, u64)>> {
+        let mut all = self.files.iter().map(|it| self.verdict(it)).collect_vec();
+        // If the chain has gone back to a file's fork, then also to the earlier files that it follows.
+        let is_back = |it: &Option<_>| matches!(it, Some((Verdict::MayBeBack(_), _)));
+        let mut back = all.iter().positions(is_back).collect_vec();
+        while let Some(at) = back.pop() {
+            let Some((since @ Verdict::MayBeBack(block), _)) = all[at] else { continue };
+            let later = &self.files[at].extract;
+            for (at, (File { extract, .. }, verdict)) in zip(self.files, &mut all).enumerate() {
+                if let Some((verdict @ Verdict::Retracted, _)) = verdict
+                    && extract.span.start < later.span.start
+                    && block < later.span.start
+                    && extract.is_joined(later, block)
+                    && extract.fork(later, self.may_be_shards).is_none()
+                {
+                    *verdict = since;
+                    back.push(at);
+                }
+            }
+        }
+        all
+    }
+
+    fn verdict(&self, file: &File) -> Option<(Verdict, u64)> {
         if file.is_taken || file.written.is_none() {
             return None;
         }
@@ -46,8 +69,11 @@ impl Judge<'_> {
         let from = reorgs.iter().map(|it| it.from).chain(fork).min()?;
         match fork {
             Some(fork) if !reorgs.is_empty() || file.standing == Standing::PassedOver => {
+                // Its fork may have left the source's before its own first block.
+                let first =
+                    reorgs.iter().filter_map(|it| self.first_new_hash(it)).fold(fork, u64::min);
                 let is_back = self.may_be_back(file, fork);
-                Some((if is_back { Verdict::MayBeBack(fork) } else { Verdict::Retracted }, from))
+                Some((if is_back { Verdict::MayBeBack(first) } else { Verdict::Retracted }, from))
             }
             Some(fork) => self.against_the_source(file, fork).map(|it| (it, fork)),
             None if reorgs.iter().all(|it| self.is_sound(file, it)) => None,
@@ -109,7 +135,19 @@ impl Judge<'_> {
                 && it.extract.hashes_from(kept + 1).any(|it| had.contains(&it.0))
                 && it.extract.fork(&file.extract, self.may_be_shards).is_none()
         };
-        is_confirmed || last < new && (is_back || self.files.iter().any(shows_the_fork))
+        // Rows may have moved to it from the share whose new file lacked them.
+        let is_a_later_share = (self.may_be_shards || file.extract.label.is_share)
+            && file.standing == Standing::Unknown
+            && self.taken_since(file, reorg.from).next().is_none()
+            && self.files.iter().any(|it| {
+                it.is_taken
+                    && it.written < file.written
+                    && it.extract.span.start <= reorg.from
+                    && last < it.extract.span.end
+                    && it.extract.label.series == file.extract.label.series
+            });
+        is_confirmed
+            || last < new && (is_back || is_a_later_share || self.files.iter().any(shows_the_fork))
     }
 
     /// The folder's files that disagree with this one before any hash of theirs that is retracted.
@@ -129,16 +167,42 @@ impl Judge<'_> {
         later.filter(move |it| it.extract.hashes_from(block).next().is_some())
     }
 
-    /// A late copy has only hashes that the source had, and leaves the present fork's file where it is.
+    /// A late copy leaves the present fork's file where it is.
     fn may_be_back(&self, file: &File, fork: u64) -> bool {
+        let is_refuted_by = |it: &File| it.written >= file.written || self.is_late(file, it, fork);
+        self.source.horizon() <= fork
+            && self.taken_since(file, fork).next().is_none()
+            && !self.rivals(file).any(is_refuted_by)
+    }
+
+    /// Whether a file that was written after its `rival` is shown to be a late copy. It has only hashes that the
+    /// source had, and the chain has gone on from the source's fork: by a later file's hashes, or to blocks that
+    /// no file disputes. An exporter whose chain goes back writes all blocks from there on again.
+    fn is_late(&self, file: &File, rival: &File, fork: u64) -> bool {
+        let Self { files, source, may_be_shards } = *self;
         let is_known = |hash: (u64, Fingerprint)| {
             self.source.has(hash)
                 || self.source.reorgs.iter().any(|it| it.hashes.binary_search(&hash).is_ok())
         };
-        let is_copy = file.extract.hashes_from(fork).all(is_known);
-        self.source.horizon() <= fork
-            && self.taken_since(file, fork).next().is_none()
-            && !self.rivals(file).any(|it| is_copy || it.written >= file.written)
+        let is_gone_on = |it: &File| {
+            it.written > file.written
+                && source.fork(&it.extract, may_be_shards).is_none()
+                && source.files.iter().any(|own| it.extract.is_joined(own, fork))
+        };
+        let is_copy = |it: &File| it.extract.hashes_from(fork).all(is_known);
+        let disputes = |it: &File, block: u64| {
+            it.written > rival.written
+                && block < it.extract.span.end
+                && source.fork(&it.extract, may_be_shards).is_some_and(|it| it.first <= block)
+                && !it.extract.hashes_from(fork).any(|it| source.has(it))
+        };
+        let mut last = vec![file];
+        while last.iter().copied().all(is_copy) {
+            let Some(end) = last.iter().map(|it| it.extract.span.end).max() else { return true };
+            let Some((&next, _)) = source.hashes.range(end..).next() else { break };
+            last = files.iter().filter(|it| disputes(it, next)).collect();
+        }
+        is_copy(file) && files.iter().any(is_gone_on)
     }
 
     /// For one that disagrees with the source. None if it may be a reorg.

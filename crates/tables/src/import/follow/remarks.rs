@@ -62,6 +62,10 @@ pub enum Remark {
     TooLate {
         file: String,
     },
+    /// Another import has taken a reorg in these blocks, and no file has them for a second time.
+    Doubted {
+        blocks: BlockRange,
+    },
 }
 
 impl Remark {
@@ -83,8 +87,14 @@ impl Remark {
                 with_others(file, is_share)
             ),
             Self::SetAside { file, is_share, verdict: Verdict::MayBeBack(block) } => format!(
-                "Waiting at {file}, which has a retracted hash, but is the last file of block {block}. If the \
-                 chain has gone back to its fork, run `{} --from-block {block}`. Otherwise extract its blocks again",
+                "Waiting at {file}, which has a retracted hash, though its fork is the last to be written from block {block}. If the \
+                 chain has gone back to its fork, {}run `{} --from-block {block} --replace`. Otherwise move it away, or \
+                 extract its blocks again",
+                if *is_share {
+                    "move away the earlier extractions' files with rows from there on, and "
+                } else {
+                    ""
+                },
                 with_others(file, is_share)
             ),
             Self::SetAside { file, verdict: Verdict::Undated(block), .. } => format!(
@@ -127,6 +137,11 @@ impl Remark {
             ),
             Self::Deleted { blocks } => format!(
                 "Waiting for blocks {blocks}, whose files in the store have been deleted. Extract them again"
+            ),
+            Self::Doubted { blocks } => format!(
+                "Another import has taken a reorg, and joins with it wait for blocks {blocks}. Extract them again, \
+                 or if they are of the new fork, run `{} --append --blocks {blocks}`",
+                import(None)
             ),
             Self::TooLate { file } => format!(
                 "Passing over {file}, which ends over {LONGEST_REORG} blocks back, and shares no hash with the \

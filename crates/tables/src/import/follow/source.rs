@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rebundle_client::Client;
-use rebundle_model::api::reorgs::TakenReorg;
 use rebundle_model::api::tables::Import;
-use rebundle_model::chains::{Fingerprint, MAX_BUNDLES_OF_HASHES};
+use rebundle_model::chains::{Fingerprint, MAX_BUNDLES_OF_HASHES, TakenReorg};
 use rebundle_model::table::{SourceFile, TableVersion};
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleSet, ProblemKind, TableName};
 use rebundle_sources::file_hashes::{self, FileHashes};
@@ -27,6 +26,8 @@ pub struct Source {
     pub hashes: BTreeMap<u64, Fingerprint>,
     /// Oldest first.
     pub reorgs: Vec<TakenReorg>,
+    /// The blocks that another import's reorg has put in doubt.
+    pub doubted: BlockSet,
     pub covered: BlockSet,
     /// After its last block.
     pub end: u64,
@@ -79,12 +80,13 @@ impl Source {
         let bundles = bundles.intersection(&BundleSet::covering([known])).iter().collect_vec();
         for page in bundles.chunks(MAX_BUNDLES_OF_HASHES as usize) {
             let page = page.iter().copied().collect();
-            source.reorgs.extend(client.reorgs(table, &page).await?);
             let found = client.hashes(table, &page).await?;
             if found.version != version {
                 return Ok(None);
             }
             source.hashes.extend(found.present);
+            source.reorgs.extend(found.reorgs);
+            source.doubted = source.doubted.union(&found.doubted);
         }
 
         *remembered =
@@ -146,7 +148,9 @@ impl Source {
         let is_gone = |block: &u64| {
             let claims = |series: &Series| {
                 let mut own = folder.iter().filter(|it| it.label.series == *series);
-                own.any(|it| it.claimed.is_some_and(|it| (it.start..it.end).contains(block)))
+                own.any(|it| {
+                    it.claimed_alone().is_some_and(|it| (it.start..it.end).contains(block))
+                })
             };
             let mut holders = self.files.iter().filter(|it| it.read.blocks.contains_key(block));
             holders.all(|it| claims(&it.label.series))

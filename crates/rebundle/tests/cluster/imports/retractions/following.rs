@@ -2,6 +2,7 @@
 
 mod exporter;
 mod folders;
+mod forks;
 mod histories;
 
 use std::fs::{self, File};

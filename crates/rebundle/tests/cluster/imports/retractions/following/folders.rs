@@ -8,12 +8,12 @@ use rebundle_testkit::{Cluster, Running, Signal, eventually};
 
 use super::exporter::{Folder, Log, batch, logs, named, rows};
 
-fn follow(cluster: &Cluster, folder: &Folder) -> Running {
+pub fn follow(cluster: &Cluster, folder: &Folder) -> Running {
     cluster.spawn(&format!("import {} {} --follow --every 50ms", folder.name, folder.location()))
 }
 
 #[track_caller]
-fn until_it_has(cluster: &Cluster, follower: &mut Running, table: &str, parts: &[Vec<Log>]) {
+pub fn until_it_has(cluster: &Cluster, follower: &mut Running, table: &str, parts: &[Vec<Log>]) {
     eventually("the source has the chain", || {
         assert!(!follower.has_ended(), "{}", follower.stderr());
         let found = cluster
@@ -24,7 +24,7 @@ fn until_it_has(cluster: &Cluster, follower: &mut Running, table: &str, parts: &
 }
 
 /// The files of 100 blocks each that begin with these, on the first fork.
-fn export_dense(folder: &mut Folder, starts: impl IntoIterator<Item = i64>) {
+pub fn export_dense(folder: &mut Folder, starts: impl IntoIterator<Item = i64>) {
     for start in starts {
         folder.export(&named(start..start + 100), &logs(start..start + 100, 0, 0));
     }

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch};
+use arrow::datatypes::Int64Type;
 use itertools::Itertools;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
@@ -17,6 +18,7 @@ use rebundle_testkit::Cluster;
 use super::exporter::{Folder, Log, batch, hash, named, rows};
 
 const STEPS: usize = 8;
+const ONCE_STALLED: [u64; 7] = [24, 66, 96, 104, 124, 127, 139];
 /// Shortly before a bundle's end.
 const FIRST_BLOCK: i64 = 950;
 
@@ -73,7 +75,7 @@ impl Habits {
         let orphans =
             *[Orphans::Overwrites, Orphans::Deletes, Orphans::Leaves].choose(rng).unwrap();
         // Only a name can show that a block has lost its logs.
-        let may_be_sparse = names != Names::None && lanes != Lanes::Shards;
+        let may_be_sparse = names != Names::None;
         let density = if may_be_sparse { *[1.0, 0.9, 0.15].choose(rng).unwrap() } else { 1.0 };
         let is_in_the_store = rng.random_bool(0.3);
         let is_plain = lanes == Lanes::Together && density == 1.0;
@@ -105,6 +107,15 @@ struct Written {
     fork: i64,
 }
 
+impl Written {
+    /// Its block and fork.
+    fn first_row_from(&self, block: i64) -> Option<(i64, i64)> {
+        let [blocks, numbers] =
+            ["block_number", "n"].map(|it| self.batch[it].as_primitive::<Int64Type>().values());
+        blocks.iter().zip(numbers).find(|it| block <= *it.0).map(|(block, n)| (*block, n / 10))
+    }
+}
+
 struct History<'a> {
     cluster: &'a Cluster,
     seed: u64,
@@ -120,6 +131,8 @@ struct History<'a> {
     fork: i64,
     loads: i64,
     files: BTreeMap<String, Written>,
+    /// Those that were left beside the new ones when the chain last went back.
+    superseded: Vec<String>,
     /// Since the source was last right, something has happened that times and hashes may not decide.
     may_wait: bool,
     waits: usize,
@@ -152,6 +165,7 @@ impl<'a> History<'a> {
             fork: seed as i64 * 1000,
             loads: 0,
             files,
+            superseded: Vec::new(),
             may_wait,
             waits: 0,
             story,
@@ -231,6 +245,7 @@ impl<'a> History<'a> {
             "writes {} of fork {}, {logs} logs, at {}",
             file.name, file.fork, self.folder.second
         ));
+        self.superseded.retain(|it| *it != file.name);
         self.files.insert(file.name.clone(), file);
     }
 
@@ -300,16 +315,23 @@ impl<'a> History<'a> {
     }
 
     fn come_back(&mut self) -> Result<(), String> {
-        // Beside the other fork's files, that looks like a late copy.
-        let Some((chain, from)) =
-            self.former.take().filter(|_| self.habits.orphans != Orphans::Leaves)
-        else {
+        // Beside the other fork's files, and after later ones or in the same second, that is just a late copy.
+        let Habits { orphans, is_parallel, has_whole_seconds, .. } = self.habits;
+        let shows = orphans != Orphans::Leaves || !(is_parallel || has_whole_seconds);
+        let Some((chain, from)) = self.former.take().filter(|_| shows) else {
             return self.reorg();
         };
         let end = self.end();
         (self.fork, self.chain, self.may_wait) = (*chain.last().unwrap(), chain, true);
         self.grow(end - self.end() + 1);
-        self.extract_again(from, end)
+        let old = self.files.values().filter(|it| it.blocks.end > from).map(|it| it.name.clone());
+        self.superseded = old.filter(|_| orphans == Orphans::Leaves).collect();
+        self.extract_again(from, end)?;
+        // The operator imports shards as a folder, and so cannot take half of a file that a second reorg has cut.
+        if orphans != Orphans::Leaves || self.habits.lanes == Lanes::Together {
+            return Ok(());
+        }
+        self.check()
     }
 
     fn is_current(&self, file: &Written) -> bool {
@@ -407,14 +429,22 @@ impl<'a> History<'a> {
         for remark in remarks {
             for file in self.named_in(remark).cloned().collect_vec() {
                 let command = remark.split('`').find_map(|it| it.strip_prefix("rebundle "));
-                match (self.is_current(&file), command) {
+                let back_from = command.filter(|_| remark.contains("gone back"));
+                let back_from = back_from.and_then(|it| it.rsplit(' ').nth(1)?.parse().ok());
+                let first = back_from.and_then(|it| file.first_row_from(it));
+                let is_back = first.is_some_and(|(block, fork)| self.fork_at(block) == Some(fork));
+                let is_alone = command.is_some_and(|it| it.contains(".parquet"));
+                match (self.is_current(&file) || is_back && is_alone, command) {
                     (false, _) if remark.to_lowercase().contains("move") => self.delete(&file.name),
                     (true, Some(command)) if command.contains("--from-block") => {
                         // All shards are imported together, and the hint is to leave out the orphans.
-                        let orphans = self
-                            .files
-                            .values()
-                            .filter(|it| !self.is_current(it) && !command.contains(".parquet"));
+                        let is_left_out = |it: &&Written| match back_from
+                            .filter(|_| self.superseded.contains(&it.name))
+                        {
+                            Some(from) => it.first_row_from(from).is_some(),
+                            None => !self.is_current(it),
+                        };
+                        let orphans = self.files.values().filter(|_| !is_alone).filter(is_left_out);
                         orphans
                             .map(|it| it.name.clone())
                             .collect_vec()
@@ -469,10 +499,14 @@ impl<'a> History<'a> {
 
 #[test]
 fn a_followed_source_has_the_true_chain_whatever_its_exporter_does() {
-    let seeds = std::env::var("REBUNDLE_FOLLOW_SEEDS").unwrap_or("0:24".into());
-    let (first, end) = seeds.split(':').map(|it| it.parse().unwrap()).collect_tuple().unwrap();
+    let range = |text: String| {
+        let (first, end) = text.split(':').map(|it| it.parse().unwrap()).collect_tuple().unwrap();
+        Vec::from_iter(first..end)
+    };
+    let usual = (0..24).chain(ONCE_STALLED).collect();
+    let seeds: Vec<u64> = std::env::var("REBUNDLE_FOLLOW_SEEDS").map_or(usual, range);
     let (mut failures, mut waits) = (Vec::new(), 0);
-    for seeds in Vec::<u64>::from_iter(first..end).chunks(50) {
+    for seeds in seeds.chunks(50) {
         let cluster = Cluster::start("");
         let play = |&seed: &u64| {
             let mut history = History::new(&cluster, seed);

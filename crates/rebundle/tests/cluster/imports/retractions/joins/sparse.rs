@@ -1,5 +1,6 @@
 //! An import without rows in every block may look the same on two forks.
 
+use itertools::Itertools;
 use rebundle_testkit::Cluster;
 
 use super::{load, reorged, waits_for};
@@ -102,19 +103,56 @@ fn known_issue_a_sparse_source_may_have_a_row_only_on_the_middle_one_of_three_fo
     assert_eq!(cluster.numbers("t"), before);
 }
 
-/// The refresh should wait until `swaps` has been imported again, since the new fork may have rows of it.
+/// Imports a row with a hash in each of these blocks, of a chain that has forked at 1990 or not at all.
+fn load_hashed(cluster: &Cluster, name: &str, range: (i64, i64), blocks: &str, options: &str) {
+    let ((start, end), fork) = (range, if options.is_empty() { 9000 } else { 1990 });
+    let query = format!(
+        "select b as block_number, 1 as chain_id, \
+         '0x' || repeat(md5((b * 10 + (b >= {fork})::int)::text), 2) as block_hash \
+         from range({start}, {end}) r(b) where b in ({blocks})"
+    );
+    write_query(cluster, &format!("{name}{start}/x__{start}_to_{}", end - 1), &query);
+    cluster.ok(&format!("import {name} {name}{start} {options}"));
+}
+
+const SWAPPED: &str = "select block_number, n from blocks join swaps using (block_number)";
+
 #[test]
-fn known_issue_a_source_with_hashes_and_no_rows_in_a_reorg_is_not_in_doubt() {
-    let cluster = Cluster::start("");
-    load(&cluster, "blocks", (0, 2000), 9000, "");
-    let query = "select b as block_number, '0x' || repeat(md5((b * 10)::text), 2) as block_hash \
-                 from range(0, 1900, 10) r(b)";
-    write_query(&cluster, "swaps/x__0_to_1999", query);
-    cluster.ok("import swaps swaps");
-    runs(&cluster, "select block_number, n from blocks left join swaps using (block_number)", "t");
-    load(&cluster, "blocks", (1990, 2000), 1990, "--from-block 1990");
-    cluster.ok("refresh t");
-    assert!(cluster.numbers("t") == reorged());
+fn a_source_with_hashes_is_in_doubt_where_it_has_no_rows_after_a_fork() {
+    for appends_first in [false, true] {
+        let cluster = Cluster::start("");
+        load(&cluster, "blocks", (0, 2000), 9000, "");
+        load_hashed(&cluster, "swaps", (0, 2000), "10, 1985", "");
+        runs(&cluster, SWAPPED, "t");
+        if appends_first {
+            load_hashed(&cluster, "swaps", (2000, 2100), "2050", "--append");
+        }
+        load(&cluster, "blocks", (1980, 2100), 1990, "--from-block 1980");
+        waits_for(&cluster, "swaps", 1980);
+        load_hashed(&cluster, "swaps", (1980, 2100), "1985, 1995", "--from-block 1980 --replace");
+        cluster.ok("refresh t");
+        assert_eq!(cluster.numbers("t"), [(10, 100), (1985, 19850), (1995, 19951)]);
+    }
+}
+
+#[test]
+fn sparse_sources_with_hashes_take_one_reorg_in_any_order_if_it_changes_them() {
+    for order in ["blocks", "swaps", "mints"].into_iter().permutations(3) {
+        let cluster = Cluster::start("");
+        load(&cluster, "blocks", (0, 2000), 9000, "");
+        load_hashed(&cluster, "swaps", (0, 2000), "10, 1991", "");
+        load_hashed(&cluster, "mints", (0, 2000), "10, 1997", "");
+        runs(&cluster, &format!("{SWAPPED} left join mints using (block_number)"), "t");
+        for name in order {
+            match name {
+                "blocks" => load(&cluster, name, (1990, 2000), 1990, "--from-block 1990"),
+                "swaps" => load_hashed(&cluster, name, (1990, 2000), "1992", "--from-block 1990"),
+                _ => load_hashed(&cluster, name, (1990, 2000), "0", "--from-block 1990"),
+            }
+        }
+        cluster.ok("refresh t");
+        assert_eq!(cluster.numbers("t"), [(10, 100), (1992, 19921)]);
+    }
 }
 
 #[test]
