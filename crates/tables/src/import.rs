@@ -282,7 +282,8 @@ async fn attempt(
         };
         let is_unverified = previous.listing.files.iter().any(|it| it.origin.is_unverified);
         let needs_proof = is_unverified && !cluster.is_intact(table).await?;
-        let cut = cut.insert(Cut::at(from, source, found, needs_proof).await?);
+        let cut =
+            cut.insert(Cut::at(from, source, found, needs_proof, given.choice.is_some()).await?);
         (found, passed_over) = (take(&mut cut.found), take(&mut cut.passed_over));
         copies = cluster.place(place, take(&mut cut.copies), progress).await?;
         let later = BlockRange { start: from, end: u64::MAX };
@@ -345,7 +346,8 @@ async fn attempt(
             let source = (table, cluster.stamps(table).await?);
             refuse_short_export(access, source, [&old, &new.import], &files).await?;
         }
-        if !files.is_empty() {
+        // Only then has the draft made the checks.
+        if files.iter().any(draft::is_local) {
             // A worker cannot see which of the folder's files are empty, or were left out.
             flags.allow_missing_shards = true;
             // Nor can it see their manifests and partitions, which show what is one export.

@@ -252,12 +252,14 @@ impl Cut {
         ))
     }
 
-    /// An unverified file of the source is copied only if its ETag shows it sound, where that `needs_proof`.
+    /// An unverified file of the source is copied only if its ETag shows it sound, where that `needs_proof`. A block
+    /// that `is_chosen` by a follower is nobody's word to leave out the new files' earlier values.
     pub async fn at(
         from: u64,
         source: Source<'_>,
         found: Vec<Found>,
         needs_proof: bool,
+        is_chosen: bool,
     ) -> anyhow::Result<Self> {
         let Source { access, version: previous, .. } = source;
         let (earlier, later) =
@@ -326,7 +328,11 @@ impl Cut {
         }
         let (lost, blocks) = (BlockSet::from(lost), others.iter().map(|it| it.input.file.blocks));
         let blocks = BlockSet::from_iter(blocks).intersection(&earlier.into()).difference(&lost);
-        Source { version: &readable, ..source }.refuse_new_rows(&others, &blocks).await?;
+        let before = Source { version: &readable, ..source };
+        before.refuse_new_rows(&others, &blocks).await?;
+        if is_chosen && !others.is_empty() {
+            before.refuse_new_values(&others, &blocks).await?;
+        }
         for (file, rows) in others.iter().cartesian_product(lost.ranges()) {
             // Its name goes on to claim the quiet blocks before the reorg.
             let end =

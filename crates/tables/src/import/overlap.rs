@@ -84,6 +84,13 @@ impl Source<'_> {
         Err(refused.clone().hint(self.hint(&other, &hint)).into())
     }
 
+    /// Refuses new `files` that have values of a new column in these `blocks`, which are to be left out.
+    pub async fn refuse_new_values(&self, files: &[File], blocks: &BlockSet) -> anyhow::Result<()> {
+        let refused =
+            Problem::conflict("the files have a new column in blocks that the source has");
+        self.refuse_further_columns([files, &self.files_in(blocks)?], blocks, &refused).await
+    }
+
     /// For `files` whose rows of these `blocks` are the source's `own`, in the source's columns.
     async fn refuse_further_columns(
         &self,

@@ -357,15 +357,21 @@ fn the_sources_files_that_a_follower_does_not_list_are_not_taken_for_deleted() {
 }
 
 #[test]
-fn known_issue_a_follower_drops_a_new_columns_values_in_the_blocks_that_a_file_repeats() {
+fn a_follower_takes_a_new_columns_values_in_the_blocks_that_a_file_repeats() {
     let cluster = Cluster::start("");
-    let mut folder = Folder::new(&cluster, "logs", false);
-    export_dense(&mut folder, [0]);
-    cluster.ok("import logs logs");
-    let values = Arc::new(Int64Array::from(vec![5; 150])) as ArrayRef;
-    folder.write(&named(50..200), &batch(&logs(50..200, 0, 0), vec![("v", values)]));
-    until_it_has(&cluster, &mut follow(&cluster, &folder), "logs", &[logs(0..200, 0, 0)]);
-    assert!(cluster.ok("query --csv 'select count(v) from logs'").stdout.ends_with("\n100\n"));
+    for (table, fork, is_in_the_store) in
+        [("a", 0, false), ("b", 1, false), ("c", 0, true), ("d", 1, true)]
+    {
+        let mut folder = Folder::new(&cluster, table, is_in_the_store);
+        export_dense(&mut folder, [0]);
+        cluster.ok(&format!("import {table} {}", folder.location()));
+        let values = Arc::new(Int64Array::from(vec![5; 150])) as ArrayRef;
+        let again = [logs(50..90, 0, 0), logs(90..200, fork, 0)].concat();
+        folder.write(&named(50..200), &batch(&again, vec![("v", values)]));
+        until_it_has(&cluster, &mut follow(&cluster, &folder), table, &[logs(0..50, 0, 0), again]);
+        let count = cluster.ok(&format!("query --csv 'select count(v) from {table}'")).stdout;
+        assert!(count.ends_with("\n150\n"), "{table}: {count}");
+    }
 }
 
 #[test]

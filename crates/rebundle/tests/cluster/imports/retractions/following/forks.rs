@@ -145,3 +145,16 @@ fn a_quiet_source_ends_its_doubt_once_its_blocks_are_written_again() {
         });
     }
 }
+
+#[test]
+fn files_in_the_store_are_checked_for_copies_in_a_reorg_too() {
+    let cluster = Cluster::start("");
+    let [mut old, mut new] = ["old", "new"].map(|it| Folder::new(&cluster, it, true));
+    export_dense(&mut old, [0, 100]);
+    cluster.ok(&format!("import logs {}", old.location()));
+    new.export("a.parquet", &logs(100..160, 1, 0));
+    new.export("b.parquet", &logs(150..200, 1, 0));
+    let import = format!("import logs {} --from-block 100", new.location());
+    cluster.run(&import).exits(2).says("two copies");
+    assert_eq!(cluster.numbers("logs"), rows(&logs(0..200, 0, 0)));
+}

@@ -18,7 +18,7 @@ use rebundle_testkit::Cluster;
 use super::exporter::{Folder, Log, batch, hash, named, rows};
 
 const STEPS: usize = 8;
-const ONCE_STALLED: [u64; 7] = [24, 66, 96, 104, 124, 127, 139];
+const ONCE_STALLED: [u64; 8] = [24, 66, 96, 104, 124, 127, 139, 163];
 /// Shortly before a bundle's end.
 const FIRST_BLOCK: i64 = 950;
 
