@@ -5,4 +5,4 @@
 - **Cause:** Every such choice counted as rounded.
 - **Fix:** Where `coalesce`, `CASE`, `nullif`, `least` or `greatest` is written in the expression that needs its digits, it chooses among the exact values. After a union, a list or an inner query only the double is left, so that still fails.
 - **Test:** `an_integer_that_is_chosen_among_doubles_keeps_its_digits_or_fails`.
-- **Cost:** Such a choice is computed twice. As in any exact arithmetic, an infinity on the way, as in `wei / greatest(wei, infinite) + wei`, leaves only the rounded double.
+- **Cost:** Such a choice is computed twice.

@@ -39,27 +39,63 @@ pub enum Formula {
     },
 }
 
+/// An error is an infinity, or NaN where there is no number.
+type Value = Result<Ratio, f64>;
+
+fn apply_to_doubles(operator: Operator, a: f64, b: f64) -> f64 {
+    match operator {
+        Operator::Plus => a + b,
+        Operator::Minus => a - b,
+        Operator::Multiply => a * b,
+        Operator::Divide => a / b,
+        _ => a % b,
+    }
+}
+
+fn parse(digits: &str) -> Value {
+    let infinity = || digits.parse().ok().filter(|it: &f64| it.is_infinite());
+    Ratio::parse(digits).ok_or_else(|| infinity().unwrap_or(f64::NAN))
+}
+
+/// A `step` that only doubles can take, as `1 / infinity`. The steps after it are exact again.
+fn at_a_limit(a: Value, b: Value, step: impl Fn(f64, f64) -> f64) -> Value {
+    let double = |value: Value| match value {
+        Ok(exact) => exact.to_string().parse().map_err(|_| f64::NAN),
+        Err(double) if double.is_nan() => Err(double),
+        Err(infinity) => Ok(infinity),
+    };
+    match step(double(a)?, double(b)?) {
+        limit @ (-1.0 | 0.0 | 1.0) => parse(&limit.to_string()),
+        rounded if rounded.is_finite() => Err(f64::NAN),
+        other => Err(other),
+    }
+}
+
 impl Formula {
-    /// `None` where only a double has an answer, which is then infinite, zero or NaN.
-    pub fn value(&self, input: &dyn Fn(usize) -> Option<Ratio>) -> Option<Ratio> {
+    fn value(&self, input: &dyn Fn(usize) -> Value) -> Value {
         match self {
-            Self::Constant(value) => Some(value.clone()),
+            Self::Constant(value) => Ok(value.clone()),
             Self::Input { at, .. } => input(*at),
-            Self::Negate(it) => it.value(input).map(Ratio::negated),
-            Self::Abs(it) => it.value(input).map(Ratio::abs),
-            Self::Round(how, it) => Some(it.value(input)?.rounded(*how)),
-            Self::Binary(operator, it) => {
-                it[0].value(input)?.apply(*operator, &it[1].value(input)?)
-            }
-            Self::Power(it) => it[0].value(input)?.power(&it[1].value(input)?),
+            Self::Negate(it) => it.value(input).map(Ratio::negated).map_err(|it| -it),
+            Self::Abs(it) => it.value(input).map(Ratio::abs).map_err(f64::abs),
+            Self::Round(how, it) => Ok(it.value(input)?.rounded(*how)),
+            Self::Binary(operator, it) => match (it[0].value(input), it[1].value(input)) {
+                (Ok(a), Ok(b)) if let Some(exact) = a.apply(*operator, &b) => Ok(exact),
+                (Ok(a), Err(b)) if *operator == Operator::Modulo && b.is_infinite() => Ok(a),
+                (a, b) => at_a_limit(a, b, |a, b| apply_to_doubles(*operator, a, b)),
+            },
+            Self::Power(it) => match (it[0].value(input), it[1].value(input)) {
+                (Ok(a), Ok(b)) if let Some(exact) = a.power(&b) => Ok(exact),
+                (a, b) => at_a_limit(a, b, f64::powf),
+            },
             Self::Extreme { is_least, double, all } => {
                 double.value(input)?;
-                let values = all.iter().filter_map(|it| it.value(input));
-                if *is_least {
-                    values.min_by(Ratio::compare)
-                } else {
-                    values.max_by(Ratio::compare)
-                }
+                let values = all.iter().filter_map(|it| it.value(input).ok());
+                let chosen = match is_least {
+                    true => values.min_by(Ratio::compare),
+                    false => values.max_by(Ratio::compare),
+                };
+                chosen.ok_or(f64::NAN)
             }
         }
     }
@@ -93,7 +129,7 @@ impl Formula {
     }
 
     pub fn constant(&self) -> Option<Ratio> {
-        self.value(&|_| None)
+        self.value(&|_| Err(f64::NAN)).ok()
     }
 
     /// What SQL gives for a constant one, by rounding each step.
@@ -105,13 +141,7 @@ impl Formula {
         let last = match self {
             Self::Binary(operator, it) => {
                 let (a, b) = (it[0].in_doubles()?, it[1].in_doubles()?);
-                return Some(match operator {
-                    Operator::Plus => a + b,
-                    Operator::Minus => a - b,
-                    Operator::Multiply => a * b,
-                    Operator::Divide => a / b,
-                    _ => a % b,
-                });
+                return Some(apply_to_doubles(*operator, a, b));
             }
             Self::Constant(_) | Self::Input { .. } | Self::Extreme { .. } => self.clone(),
             Self::Negate(it) => Self::Negate(one(it)?),
@@ -216,12 +246,14 @@ impl Exact {
     fn evaluate(&self, columns: &[ArrayRef]) -> Result<ArrayRef> {
         let columns = columns.iter().map(|it| texts(it)).collect::<Result<Vec<_>>>()?;
         let digits = columns[0].iter().enumerate().map(|(row, rounded)| {
-            let input = |at: usize| {
-                let column = Some(&columns[1 + at]).filter(|it| it.is_valid(row))?;
-                Ratio::parse(column.value(row))
+            let input = |at: usize| match &columns[1 + at] {
+                column if column.is_valid(row) => parse(column.value(row)),
+                _ => Err(f64::NAN),
             };
             let rounded = rounded?;
-            Some(self.formula.value(&input).map_or_else(|| rounded.to_owned(), |it| it.to_string()))
+            Some(
+                self.formula.value(&input).map_or_else(|_| rounded.to_owned(), |it| it.to_string()),
+            )
         });
         let digits = Arc::new(digits.collect::<StringViewArray>());
         Ok(cast(&*digits, &self.gives)?)

@@ -375,6 +375,13 @@ async fn an_integer_that_is_chosen_among_doubles_keeps_its_digits_or_fails() {
         ("to_uint256(wei) > least(wei - 1, 5e18)", "true"),
         ("to_uint256(wei) < greatest(wei, endless)", "true"),
         ("to_uint256(wei) < greatest(wei, endless) - 1", "true"),
+        ("to_uint256(wei) < wei / greatest(wei, endless) + wei + 1", "true"),
+        ("to_uint256(wei) = wei / endless + wei", "true"),
+        ("to_uint256(wei) = wei / -endless + wei % abs(-endless)", "true"),
+        ("to_uint256(wei) = wei / power(10, wei % 1000) + wei", "true"),
+        ("to_uint256(wei) = 1 / (wei / (stored - stored)) + wei", "true"),
+        ("to_uint256(wei) = least(wei + 1, wei / endless + wei)", "true"),
+        ("to_uint256(wei) > wei - endless", "true"),
         ("to_uint256(0) = wei / greatest(wei, endless)", "true"),
         ("to_uint256(nullif(wei, wei::DOUBLE)) IS NULL", "true"),
     ] {
