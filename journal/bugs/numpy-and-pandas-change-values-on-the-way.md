@@ -9,7 +9,7 @@ Found by an independent test of Python functions.
 **Fix.** A table's `to_pandas()` fails where an integer really changes, as DuckDB's `.df()` does. Masked lists, padded bytes in the constructors of pandas and Polars, and numpy's text with a zero are refused.
 Giving such a column pandas' `Int64` instead was rejected: its comparisons treat a null otherwise, and only in the batches that have a large value.
 
-That refusal has since [given way to exact values](pyarrow-rounds-a-single-column.md), also for a single column.
+Single columns, lists and structs were [mended later](pyarrow-rounds-a-single-column.md).
 
 **Test.** The cases in `python_types` that begin with `to_pandas`, `.df()`, `np.where` and text with a zero.
 

@@ -176,10 +176,22 @@ fn a_conversion_with_a_schema_or_by_column_changes_no_value() {
         ("dict(x=pa.array(np.array([np.inf]), pa.int64(), mask=np.array([True])))", "[None]"),
         ("columns(np.array([b'abc', b'a']), pa.string())", "padded bytes"),
         ("columns(np.array([b'abc']), pa.string())", "['abc']"),
+        ("pa.table({'x': [2**60 + 1, None]}).to_pandas().astype('Int64')", "pandas would round"),
         (
-            "pa.table(pa.table({'x': [2**60 + 1, None]}).to_pandas().astype('Int64'))",
-            "[1152921504606846977, None]",
+            "pa.table({'x': [2**60 + 1, None]}).to_pandas().sum(numeric_only=True)",
+            "`x` holds a null",
         ),
+        ("pa.record_batch({'x': [2**60 + 1, None]}).to_pandas()", "pandas would round"),
+        (
+            "pa.table([[1, 2], [2**60 + 1, None]], names=['a', 'a']).to_pandas()",
+            "pandas would round",
+        ),
+        ("pa.array([2**60 + 1, None]).to_pandas()", "pandas would round"),
+        ("pa.chunked_array([[2**60 + 1], [None]], pa.int64()).to_pandas()", "pandas would round"),
+        ("np.sort(pa.chunked_array([[2**60 + 1, None, 5]]).to_numpy())", "numpy would round"),
+        ("np.asarray(pa.array([2**60 + 1, None]))", "numpy would round"),
+        ("np.asarray(pa.array([[2**60 + 1, None]]))", "numpy would round"),
+        ("np.asarray(pa.array([dict(k=2**60 + 1), dict(k=None)]))", "numpy would round"),
         (
             "pa.table(pa.table({'x': [2**60 + 1, None]}).to_pandas(types_mapper=pd.ArrowDtype))",
             "[1152921504606846977, None]",
@@ -236,23 +248,25 @@ def transform_bundle(numbers):
 }
 
 #[test]
-fn integers_beside_a_null_reach_pandas_and_numpy_whole() {
+fn integers_beside_a_null_reach_pandas_and_numpy_whole_in_lists_and_when_asked() {
     let (calls, expected): (Vec<_>, Vec<_>) = [
-        ("t['x'].to_pandas()", "[#, None]"),
-        ("t['x'].chunk(0).to_pandas().astype('Int64')", "[#, <NA>]"),
-        ("t['x'].to_numpy()", "[#, nan]"),
-        ("t.to_batches()[0].to_pandas().x.fillna(0).astype('int64')", "[#, 0]"),
-        ("t.to_pandas().small", "[1.0, nan]"),
-        ("t.to_pandas().x / 2**60", "[1.0, nan]"),
-        ("t.to_pandas().x > 0", "[True, False]"),
-        ("t.to_pandas().list[0]", "[#, None]"),
+        ("t['x'].to_pandas(types_mapper=pd.ArrowDtype)", "[#, <NA>]"),
+        ("t['x'].chunk(0).to_pandas(integer_object_nulls=True)", "[#, None]"),
+        ("t.to_pandas(integer_object_nulls=True).x", "[#, None]"),
+        ("t['x'].fill_null(0).to_numpy()", "[#, 0]"),
+        ("np.asarray(t['x'], dtype=float) / 2**60", "[1.0, nan]"),
+        ("np.asarray(t['x'].chunk(0), dtype=float) / 2**60", "[1.0, nan]"),
+        ("t['small'].to_numpy()", "[1.0, nan]"),
+        ("t.drop_columns('x').to_pandas().small", "[1.0, nan]"),
+        ("t.drop_columns('x').to_pandas().list[0]", "[#, None]"),
         ("t['list'].to_pandas()[0]", "[#, None]"),
-        ("t.to_pandas().struct", "[{'k': #}, None]"),
-        ("np.asarray(t['struct'])", "[{'k': #}, None]"),
-        ("t.to_pandas().deep[0]", "[{'k': #}, None]"),
+        ("t.drop_columns('x').to_pandas().struct", "[{'k': #}, None]"),
+        ("t.drop_columns('x').to_pandas().deep[0]", "[{'k': #}, None]"),
         ("t.to_pandas(types_mapper={pa.int64(): pd.Int64Dtype()}.get).list[0]", "[#, None]"),
-        ("pa.table(t.to_pandas().set_index('small')).to_pandas().x", "[#, None]"),
-        ("pa.table([t['x'], t['small']], names=['a', 'a']).to_pandas().iloc[:, 0]", "[#, None]"),
+        (
+            "pa.table(t.drop_columns('x').to_pandas().set_index('small')).to_pandas().list.iloc[0]",
+            "[#, None]",
+        ),
     ]
     .into_iter()
     .map(|(call, expected)| (call, expected.replace('#', "1152921504606846977")))
