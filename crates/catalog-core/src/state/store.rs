@@ -28,6 +28,11 @@ pub trait Records {
         panic!("the catalog's state is damaged: {evidence}")
     }
 
+    /// A record that another one refers to is not there.
+    fn lacks(&self, key: &str) -> Problem {
+        panic!("the catalog's state lacks {key}")
+    }
+
     /// May call `read` with these records for the numbers below `count`, several at once. See [`at_once`].
     fn fan_out(&self, _count: usize, _read: &(dyn Fn(&dyn Records, usize) + Sync)) {}
 
@@ -79,6 +84,10 @@ impl Records for Changing<'_> {
 
     fn damaged(&self, evidence: String) -> Problem {
         Problem::unavailable(evidence)
+    }
+
+    fn lacks(&self, key: &str) -> Problem {
+        Problem::unavailable(format!("{key} may not be durable yet"))
     }
 }
 
@@ -136,7 +145,7 @@ pub(crate) trait Typed: Records {
 
     /// A record that another one refers to.
     fn require<A: Address + Display>(&self, key: &A) -> Result<A::Record> {
-        Ok(self.find(key)?.unwrap_or_else(|| panic!("the catalog's state lacks {key}")))
+        self.find(key)?.ok_or_else(|| self.lacks(&key.to_string()))
     }
 
     fn first<A: Addresses>(&self, keys: A, limit: usize) -> Result<Vec<A::Record>> {

@@ -173,6 +173,10 @@ impl Records for Txn<'_> {
         self.stored.damaged(evidence)
     }
 
+    fn lacks(&self, key: &str) -> Problem {
+        self.stored.lacks(key)
+    }
+
     fn long_reads(&self) -> Option<&LongReads> {
         self.stored.long_reads()
     }

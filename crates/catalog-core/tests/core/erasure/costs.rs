@@ -1,6 +1,6 @@
 //! Work that changes nothing about its input pays nothing for the rule.
 
-use rebundle_catalog_core::Config;
+use rebundle_catalog_core::{Config, read_ahead};
 use rebundle_model::catalog_link::{Call, CallAnswer, Open};
 
 use super::*;
@@ -36,6 +36,17 @@ fn a_move_that_makes_the_same_rows_counts_no_file() {
     again.manifest = Manifest::Unchanged(first[1].manifest.digest().unwrap());
     catalog.finish(&[again]);
     assert_eq!(catalog.comparisons, 0);
+}
+
+#[test]
+fn reading_ahead_gives_up_on_an_import_whose_new_version_is_not_durable_yet() {
+    let mut catalog = joined();
+    catalog.accepts(JOIN, &["logs", "rare"], "t");
+    let commits = catalog.begin(UNION, &["logs", "rare"], "t");
+    read_ahead(&catalog.state.records, &commits, &[]).unwrap();
+    let mut seen = catalog.state.records.clone();
+    seen.retain(|key, _| !key.contains("/covered/"));
+    assert!(read_ahead(&seen, &commits, &[]).is_err());
 }
 
 #[test]
