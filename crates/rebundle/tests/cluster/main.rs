@@ -16,6 +16,7 @@ mod crowds;
 mod declare;
 mod dialects;
 mod diff;
+mod done_runs;
 mod dry_runs;
 mod durability;
 mod exactness;

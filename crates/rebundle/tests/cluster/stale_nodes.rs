@@ -134,6 +134,7 @@ fn pause_and_cut_off(cluster: &Deployment, role: Role) -> &Node {
 #[test]
 fn a_paused_scheduler_that_wakes_after_a_takeover_acknowledges_nothing() {
     let cluster = start(Layout::default());
+    cluster.ok("run old.sql --into other --id done");
     cluster.of(Role::Worker).for_each(|worker| worker.pause());
     cluster.ok("run old.sql --into t --id old --detach");
     let stale = pause_and_cut_off(&cluster, Role::Scheduler);
@@ -148,6 +149,8 @@ fn a_paused_scheduler_that_wakes_after_a_takeover_acknowledges_nothing() {
         ("GET /api/v1/runs/old?bundles=true", String::new()),
         ("GET /api/v1/runs/old/bundles/0", String::new()),
         ("GET /api/v1/runs/new", String::new()),
+        ("GET /api/v1/runs/done", String::new()),
+        ("GET /api/v1/undone/done", String::new()),
         ("POST /api/v1/runs/old/cancel?revision=0", String::new()),
         ("POST /api/v1/runs/old/resume?revision=0", String::new()),
         ("POST /api/v1/runs/new/cancel?revision=0", String::new()),
