@@ -29,6 +29,8 @@ impl Run {
             && self.staging().is_none()
             && !self.needs_whole_bundles()
             && !may_have_memos
+            // Each piece would read all of them for its own blocks.
+            && (self.is_row_wise() || !inputs(self).has_overlapping_files(bundle))
     }
 
     /// The few bundles of a small run may all be hot.

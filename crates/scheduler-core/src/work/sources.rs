@@ -140,13 +140,15 @@ fn width(file: &SourceFile) -> u64 {
     file.blocks.end.saturating_sub(file.blocks.start)
 }
 
+fn width_in(bundle: BundleId, file: &SourceFile) -> u64 {
+    let blocks = bundle.blocks();
+    file.blocks.end.min(blocks.end) - file.blocks.start.max(blocks.start)
+}
+
 /// The cost in bytes of a bundle that has these files. A file's bytes are spread evenly over its blocks.
 pub(super) fn weight_in<'a>(bundle: BundleId, files: impl Iterator<Item = &'a SourceFile>) -> u64 {
-    let blocks = bundle.blocks();
     let part = |file: &SourceFile| {
-        let inside = file.blocks.end.min(blocks.end) - file.blocks.start.max(blocks.start);
-        let all = (file.blocks.end - file.blocks.start).max(1);
-        (file.bytes as f64 * inside as f64 / all as f64) as u64
+        (file.bytes as f64 * width_in(bundle, file) as f64 / width(file).max(1) as f64) as u64
     };
     files.map(part).fold(TASK_BYTES, u64::saturating_add)
 }
@@ -278,6 +280,14 @@ impl Inputs {
 
     pub fn has_rows(&self, bundle: BundleId) -> bool {
         self.all_files(bundle).any(|file| file.rows > 0)
+    }
+
+    /// Whether many of its blocks are spread over several files of a source, as a warehouse exports them.
+    pub fn has_overlapping_files(&self, bundle: BundleId) -> bool {
+        self.sources.iter().any(|source| {
+            let files = source.files(bundle).filter(|file| file.rows > 0);
+            files.map(|file| width_in(bundle, file)).sum::<u64>() > BUNDLE_BLOCKS * 3 / 2
+        })
     }
 
     pub fn weight(&self, bundle: BundleId) -> u64 {

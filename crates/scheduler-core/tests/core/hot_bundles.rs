@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use itertools::Itertools;
+use rebundle_model::BlockRange;
 use rebundle_model::api::runs::RunState;
 use rebundle_model::digest::Comparing;
 use rebundle_model::plan::Splitting;
@@ -45,6 +46,22 @@ fn a_hot_bundle_goes_first_in_pieces_that_all_runs_share_and_the_others_stay_who
         assert!(world.leases[..PIECES].iter().all(|(_, task)| task.bundle.0 == HOT));
         assert!(world.leases.iter().all(|(_, task)| task.jobs.len() == 3));
         assert_eq!(world.bytes_read(), (79 * 50_000 + 2_100_000) * ROW_BYTES);
+    }
+}
+
+#[test]
+fn files_that_overlap_are_cut_by_rows_but_not_by_blocks_which_would_read_each_again() {
+    let first = HOT * 1000;
+    for (step, width, spans) in [(250, 251, [125, 125]), (0, 1000, [262_500, 1000])] {
+        let mut world = world(Config::default());
+        let blocks = |start: u64| BlockRange { start, end: (start + width).min(first + 1000) };
+        world.import_in_files(HOT, &[0, 1, 2, 3].map(|file| blocks(first + file * step)));
+        run(&mut world, &[Ask::new("rows"), Ask::new("blocks").split(Splitting::Blocks)]);
+        let first_span = |run: &str| {
+            let has_it = |task: &&Task| task.jobs.iter().any(|job| job.run.to_string() == run);
+            hot_tasks(&world).into_iter().find(has_it).unwrap().span.len()
+        };
+        assert_eq!(["rows", "blocks"].map(first_span), spans);
     }
 }
 

@@ -10,7 +10,7 @@ use rebundle_model::plan::{Function, Language, Splitting};
 use rebundle_model::schema::{Column, ColumnType, SourceColumn};
 use rebundle_model::slot_link::{Checked, PythonFacts};
 use rebundle_model::table::{Listing, SourceFile};
-use rebundle_model::{BundleId, Problem, TableId, UnixMillis};
+use rebundle_model::{BlockRange, BundleId, Problem, TableId, UnixMillis};
 use rebundle_scheduler_core::{
     Answer, CallId, CheckedRun, Command, Event, Order, Submission, Submitted, stored,
 };
@@ -93,9 +93,22 @@ impl World {
             etag: if self.rewritten.contains(&bundle) { "new" } else { "etag" }.into(),
             blocks: BundleId(bundle).blocks(),
         };
+        let in_parts = |whole: SourceFile| {
+            let Some(parts) = self.parts.get(&BundleId::of_block(whole.blocks.start).0) else {
+                return vec![whole];
+            };
+            let part = |(number, blocks): (usize, &BlockRange)| SourceFile {
+                key: format!("{}.{number}", whole.key),
+                bytes: whole.bytes / parts.len() as u64,
+                rows: whole.rows / parts.len() as u64,
+                blocks: *blocks,
+                ..whole.clone()
+            };
+            parts.iter().enumerate().map(part).collect()
+        };
         Listing {
             covered: (0..self.rows.len() as u64).map(BundleId).collect(),
-            files: (0..).zip(&self.rows).map(file).collect(),
+            files: (0..).zip(&self.rows).map(file).flat_map(in_parts).collect(),
             ..Listing::default()
         }
     }
@@ -127,6 +140,12 @@ impl World {
         self.rewritten.push(bundle);
         self.import();
         self.pass(100);
+    }
+
+    /// Likewise, but the bundle's rows are then in equal files of these blocks.
+    pub fn import_in_files(&mut self, bundle: u64, blocks: &[BlockRange]) {
+        self.parts.insert(bundle, blocks.to_vec());
+        self.import_again(bundle);
     }
 
     pub fn call(&mut self, command: Command) -> CallId {

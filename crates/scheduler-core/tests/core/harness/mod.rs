@@ -23,7 +23,7 @@ use rebundle_model::layout::Digest;
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_model::time::Now;
 use rebundle_model::worker_link::{Report, Task, ToScheduler, ToWorker};
-use rebundle_model::{Epoch, JobId, Problem, Tick, UnixMillis, WorkerId, size};
+use rebundle_model::{BlockRange, Epoch, JobId, Problem, Tick, UnixMillis, WorkerId, size};
 use rebundle_scheduler_core::{
     Action, Answer, CallId, Config, Event, LinkId, Lookup, Panicked, Rare, Scheduler, stored,
 };
@@ -108,6 +108,8 @@ pub struct World {
     rows: Vec<u64>,
     /// The bundles whose files have been imported again.
     rewritten: Vec<u64>,
+    /// The blocks of each file, for the bundles that have several.
+    parts: BTreeMap<u64, Vec<BlockRange>>,
     catalog: Catalog,
     epoch: Epoch,
     serial: u64,
@@ -159,6 +161,7 @@ impl World {
             around_step: Box::new(|step| step()),
             rows,
             rewritten: Vec::new(),
+            parts: BTreeMap::new(),
             catalog: Catalog::recover(catalog_config, &Store::new()).unwrap(),
             epoch: Epoch(1),
             serial: 0,
