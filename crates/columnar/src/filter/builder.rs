@@ -17,6 +17,10 @@ use crate::{Error, Footer, Input, Scan, ScanOptions};
 
 /// Of one column in one row group. With more it would match most lists, and cost too much to fetch.
 const MAX_KEYS: usize = 1 << 18;
+/// Of one file. A filter is held whole, by a process whose death would refuse the file's import.
+const MAX_FILE_KEYS: usize = 1 << 22;
+/// So many are kept even beyond that. They take about as much memory as their column's part of the footer.
+const FEW_KEYS: usize = 256;
 
 pub struct FilterBuilder {
     block_column: String,
@@ -29,6 +33,7 @@ pub struct FilterBuilder {
     blocks: Vec<Option<BlockRange>>,
     /// The keys of the row groups that have been seen whole.
     sections: Vec<Vec<u32>>,
+    kept_keys: usize,
 }
 
 /// For each row group, the part of its section that has its [page starts](page_starts).
@@ -75,6 +80,7 @@ impl FilterBuilder {
             left: groups.iter().rev().map(|it| it.num_rows() as usize).collect(),
             blocks: (0..groups.len()).map(|at| footer.group_bounds(at, block_column)).collect(),
             sections: Vec::new(),
+            kept_keys: 0,
         };
         builder.close_full_groups();
         builder
@@ -135,7 +141,10 @@ impl FilterBuilder {
         while self.left.pop_if(|rows| *rows == 0).is_some() {
             let mut section = Vec::new();
             for (kind, keys) in &mut self.open {
-                let Some(keys) = keys.replace(Keys::default()) else { continue };
+                let room = MAX_FILE_KEYS.saturating_sub(self.kept_keys).max(FEW_KEYS);
+                let keys = keys.replace(Keys::default()).filter(|it| it.distinct.len() <= room);
+                let Some(keys) = keys else { continue };
+                self.kept_keys += keys.distinct.len();
                 let tag = kind.tag(keys.has_other_widths);
                 let mut keys = Vec::from_iter(keys.distinct);
                 keys.sort_unstable();
@@ -155,10 +164,11 @@ impl FilterBuilder {
             let [a, b, c, d] = [start >> 32, start, end >> 32, end].map(|it| it as u32);
             let entry: Directory = [a, b, c, d, section.len() as u32];
             words.extend(entry);
-            sections.extend(section);
+            sections.push(section);
         }
         words.push(seal(&words, cut_by(name, &self.block_column), DIRECTORY));
-        words.extend(sections);
-        self.left.is_empty().then(|| to_bytes(&words))
+        let mut bytes = to_bytes(&words);
+        sections.into_iter().for_each(|it| bytes.extend(to_bytes(&it)));
+        self.left.is_empty().then_some(bytes)
     }
 }

@@ -161,3 +161,29 @@ fn an_import_in_place_makes_the_same_filters_in_its_own_pass_as_a_later_one_does
     });
     assert!(until_written().iter().map(get).eq(made_in_the_pass));
 }
+
+/// Each of five row groups has 250,000 addresses of its own in four columns, so a whole filter would take 20 MB.
+/// An import's examination holds it, and one without a bound could refuse the file.
+#[test]
+fn the_filter_of_a_long_file_of_many_addresses_is_bounded_and_hides_none() {
+    let cluster = Cluster::start("--workers 1");
+    let address = "decode(lpad(to_hex(i / 1048576 * 250000 + i % 250000), 40, '0'), 'hex')";
+    let query = format!(
+        "select i / 5000 as block_number, a as address, a as contract_address, a as to_address, \
+         a as action_to from (select i, {address} as a from range(5000000) r(i)) order by i"
+    );
+    write_query(&cluster, "in/x__0_to_999", &query);
+    upload_folder(&cluster, "in");
+    cluster.ok("import calls s3://rebundle/in");
+    let store = rebundle_s3::connect(&cluster.connection().store).unwrap();
+    let filter = eventually("it has its filter", || {
+        let all = cluster.block_on(store.list(Some(&"tables".into())).try_collect::<Vec<_>>());
+        all.unwrap().into_iter().find(|it| it.location.as_ref().contains("/filters/")).ok_or("no")
+    });
+    assert!((15 << 20..=16 << 20).contains(&filter.size), "{}", filter.size);
+
+    let sql = "select block_number, block_number as n from calls where address = ";
+    cluster.write("last.sql", &format!("{sql} 0x{:040x}", 1_000_000));
+    cluster.ok("run last.sql --into last");
+    assert_eq!(cluster.numbers("last"), [850, 900, 950].map(|it| (it, it)));
+}
