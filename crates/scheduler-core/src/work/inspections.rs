@@ -223,24 +223,29 @@ impl Scheduler {
         let Lease { job: id, began, .. } = self.inspections.end_lease(task);
         self.inspections.has_changed = true;
         let worker = self.fleet.links[&link];
-        match &inspected {
-            Inspected::Answered(facts) if !facts.as_ref().is_err_and(is_unavailable) => {
-                let Inspections { jobs, rests, peers, laggards, .. } = &mut self.inspections;
-                rests.remove(&worker);
-                let (asked, took) = (&jobs[&id].asked, self.awake - began);
-                if took < peers.patience(asked, 1) {
-                    laggards.remove(&worker);
-                }
-                peers.note_answer(asked, took);
+        let has_failed = match &inspected {
+            Inspected::Answered(facts) => facts.as_ref().is_err_and(is_unavailable),
+            Inspected::Crashed(_) | Inspected::Unfit(_) => true,
+        };
+        if has_failed {
+            self.note_failure_of(id, worker);
+        } else {
+            let Inspections { jobs, rests, peers, laggards, .. } = &mut self.inspections;
+            rests.remove(&worker);
+            let (asked, took) = (&jobs[&id].asked, self.awake - began);
+            if took < peers.patience(asked, 1) {
+                laggards.remove(&worker);
             }
-            Inspected::Answered(_) | Inspected::Crashed(_) | Inspected::Unfit(_) => {
-                self.note_failure_of(id, worker);
-            }
+            peers.note_answer(asked, took);
         }
         let has_another = self.has_untried_inspector(&self.inspections.jobs[&id]);
         let is_excused = has_another && matches!(inspected, Inspected::Unfit(_));
         let job = self.inspections.jobs.get_mut(&id).expect("it had a lease");
         job.failures += usize::from(!is_excused);
+        if has_failed && !job.leases.is_empty() {
+            // The other attempts may yet answer. The next sweep says whether they still get a backup.
+            return self.inspections.dequeue(id);
+        }
         let (facts, is_worth_a_retry) = match inspected {
             Inspected::Crashed(problem) | Inspected::Unfit(problem) => (Err(problem), true),
             // The worker has tried for long. But it may be the only one that is cut off.
@@ -312,7 +317,10 @@ impl Scheduler {
                 (self.awake - lease.began, peers.patience(&job.asked, job.leases.len()));
             if age >= patience && job.leases.last() == Some(task) {
                 laggards.insert(self.fleet.links[&lease.link]);
-                late.push((lease.job, age < patience.saturating_mul(OVERDUE)));
+                // Or else attempts that overlap would keep a deadly question alive for ever.
+                if job.failures < MAX_FAILURES {
+                    late.push((lease.job, age < patience.saturating_mul(OVERDUE)));
+                }
             }
         }
         late.into_iter().for_each(|(id, can_wait)| self.inspections.enqueue(id, can_wait));

@@ -279,6 +279,37 @@ fn a_backup_that_fails_leaves_the_first_attempt_to_answer() {
 }
 
 #[test]
+fn no_number_of_failed_backups_stops_the_first_attempt() {
+    let problem = Problem::invalid("out of memory");
+    for outcome in [Ok(Encoded::new(&"first")), Err(problem.clone())] {
+        let mut scene = Scene::with_workers(6);
+        scene.ask(&user("ann"), [7]);
+        for backup in 1..=3 {
+            scene.wait(3);
+            scene.end(backup, Inspected::Crashed(problem.clone()));
+        }
+        scene.wait(60);
+        assert_eq!((scene.leased(), scene.answers.len(), scene.stopped.len()), (vec![7; 4], 0, 0));
+        match outcome {
+            Ok(_) => scene.answer(0, "first"),
+            Err(_) => scene.end(0, Inspected::Crashed(problem.clone())),
+        }
+        assert_eq!(scene.answers, [(7, outcome)]);
+    }
+}
+
+#[test]
+fn a_deadly_question_is_refused_though_its_attempts_overlap() {
+    let (mut scene, problem) = (Scene::with_workers(9), Problem::invalid("out of memory"));
+    scene.ask(&user("ann"), [7]);
+    for lease in 0..4 {
+        scene.wait(3);
+        scene.end(lease, Inspected::Crashed(problem.clone()));
+    }
+    assert_eq!((scene.leased(), scene.answers), (vec![7; 4], vec![(7, Err(problem))]));
+}
+
+#[test]
 fn idle_slots_lend_places_to_users_as_far_as_their_worker_has_the_memory() {
     for (room, places) in [(1, 4), (6, 6), (20, 8)] {
         let mut scene = Scene::new();
