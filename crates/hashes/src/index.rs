@@ -57,6 +57,11 @@ pub async fn compare_columns(
     Err(keeps_losing(&lost))
 }
 
+/// The part of [`compare_columns`] that one column takes. Nobody else may change its index meanwhile.
+pub async fn index_column(desk: &impl Desk, column: &HashColumn, source: &TablePin) -> Result<()> {
+    update(desk, column, source, &BTreeSet::new()).await.map(drop)
+}
+
 pub fn keeps_losing(lost: &BTreeSet<String>) -> Problem {
     let key = lost.first().map_or("", String::as_str);
     Problem::unavailable(format!("the store has lost or damaged `{key}`, which was just written"))

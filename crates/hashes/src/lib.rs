@@ -21,7 +21,7 @@ use rebundle_model::inspection::Question;
 use rebundle_model::table::{SourceFile, TablePin};
 
 pub use crate::alone::check_alone;
-pub use crate::index::{columns, compare_columns};
+pub use crate::index::{columns, compare_columns, index_column};
 pub use crate::merge::Merged;
 pub use crate::ties::judge;
 

@@ -49,7 +49,9 @@ pub struct Part<'a> {
 
 impl Drop for Desk<'_> {
     fn drop(&mut self) {
-        for table in self.tables.iter().filter(|_| self.has_asked.load(Ordering::Relaxed)) {
+        // Upkeep that keeps failing gets no answer, and may yet leave segments.
+        let may_have_written = self.asker == Asker::Upkeep || *self.has_asked.get_mut();
+        for table in self.tables.iter().filter(|_| may_have_written) {
             tokio::spawn(delete_strays(self.shared.clone(), *table));
         }
     }
@@ -96,9 +98,8 @@ impl<'a> Desk<'a> {
     }
 
     async fn try_repeats(&self, pinned: &[(HashColumn, &TablePin)]) -> Result<Repeats> {
-        let (columns, versions): (Vec<_>, Vec<_>) =
-            pinned.iter().map(|(column, pin)| (column.clone(), pin.version)).unzip();
-        let answers = |fact: &HashFact| self.part.is_none() && fact.versions == versions;
+        let columns = Vec::from_iter(pinned.iter().map(|it| it.0.clone()));
+        let answers = |fact: &HashFact| self.is_answered_by(fact, pinned);
         if let Some(fact) = self.fact(&columns).await?.filter(answers) {
             return Ok(fact.repeats);
         }
@@ -113,6 +114,15 @@ impl<'a> Desk<'a> {
             self.record(HashRecord::Fact(columns, fact)).await?;
         }
         Ok(repeats)
+    }
+
+    fn is_answered_by(&self, fact: &HashFact, pinned: &[(HashColumn, &TablePin)]) -> bool {
+        let (known, wanted) = (fact.versions.iter(), pinned.iter().map(|(_, pin)| &pin.version));
+        match self.asker {
+            // A submit may overtake it, and then it must not put the indexes back.
+            Asker::Upkeep => known.zip(wanted).all(|(known, wanted)| known >= wanted),
+            _ => self.part.is_none() && known.eq(wanted),
+        }
     }
 
     /// The last one, of whichever versions.
@@ -142,6 +152,27 @@ impl<'a> Desk<'a> {
         match self.has_asked.load(Ordering::Relaxed) {
             true => Ok(()),
             false => self.shared.inspector.admit(&self.asker).await,
+        }
+    }
+
+    /// One after another, each under its own turn, so a submit does not wait for those that it does not need.
+    pub async fn index_each(&self, pinned: &[(HashColumn, &TablePin)]) -> Result<()> {
+        for one in pinned {
+            through_outages(|| self.index_one(one, pinned)).await?;
+        }
+        Ok(())
+    }
+
+    async fn index_one(
+        &self,
+        (column, pin): &(HashColumn, &TablePin),
+        all: &[(HashColumn, &TablePin)],
+    ) -> Result<()> {
+        let _turn = self.shared.hash_checks.columns.take(column).await;
+        let columns = Vec::from_iter(all.iter().map(|it| it.0.clone()));
+        match self.fact(&columns).await? {
+            Some(fact) if self.is_answered_by(&fact, all) => Ok(()),
+            _ => rebundle_hashes::index_column(self, column, pin).await,
         }
     }
 

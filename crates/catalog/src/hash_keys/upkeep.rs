@@ -25,7 +25,9 @@ const LEAST_ROWS: u64 = 1 << 20;
 const WANTED_FOR: Duration = Duration::from_hours(8 * 24);
 /// Tables that are appended to all the time rest so many times as long as their last renewal took.
 const REST: u32 = 4;
-const RETRY_AFTER: Duration = Duration::from_secs(60);
+/// It doubles, since a file may be lost for good, and each try reads those beside it again.
+const FIRST_RETRY: Duration = Duration::from_secs(10);
+const LONGEST_RETRY: Duration = Duration::from_hours(24);
 
 /// By sorted columns. It is not stored: after a takeover, the next submit's question brings them back.
 #[derive(Default)]
@@ -38,6 +40,8 @@ struct Kept {
     /// Which have been seen to, if any have.
     versions: Option<Vec<TableVersion>>,
     rests_until: Option<Instant>,
+    /// The rest after the last try, if that failed.
+    retry_pause: Option<Duration>,
 }
 
 impl Upkeep {
@@ -79,20 +83,24 @@ pub async fn keep_current(shared: Shared) {
             let pins = Vec::from_iter(columns.iter().map(|it| imports[&it.table].pin()));
             let began = Instant::now();
             let outcome = see_to(&shared, &columns, &pins, seen.is_some()).await;
-            if let Err(problem) = &outcome {
-                let tables = pins.iter().map(|it| &it.name).join(", ");
-                tracing::warn!(%tables, %problem, "hashes will be compared later");
-            }
             let mut all = upkeep.0.lock();
             let kept = all.entry(columns).or_default();
-            let rest = match outcome {
+            let last_pause = kept.retry_pause.take();
+            let rest = match &outcome {
                 // Trying again would not help if a file is at fault.
-                Err(problem) if problem.kind != ProblemKind::Invalid => RETRY_AFTER,
+                Err(problem) if problem.kind != ProblemKind::Invalid => {
+                    let pause = last_pause.map_or(FIRST_RETRY, |it| LONGEST_RETRY.min(it * 2));
+                    *kept.retry_pause.insert(pause)
+                }
                 _ => {
                     kept.versions = Some(pins.iter().map(|it| it.version).collect());
                     if seen.is_some() { began.elapsed() * REST } else { Duration::ZERO }
                 }
             };
+            if let Err(problem) = outcome {
+                let tables = pins.iter().map(|it| &it.name).join(", ");
+                tracing::warn!(%tables, %problem, ?rest, "hashes will be compared later");
+            }
             kept.rests_until = Some(Instant::now() + rest);
             shared.metrics.hash_upkeeps.inc();
         }
@@ -110,6 +118,9 @@ async fn see_to(
         return Ok(());
     }
     let pinned = Vec::from_iter(columns.iter().cloned().zip(pins));
+    if pinned.len() > 1 {
+        desk.index_each(&pinned).await?;
+    }
     desk.repeats(&pinned).await?;
     // Only a table that changes gains by it.
     for (column, pin) in pinned.iter().filter(|_| is_renewal) {

@@ -182,22 +182,61 @@ fn large_imports_have_their_verdict_before_a_submit_and_again_after_an_append() 
     refused.says("is in blocks 0:1000 and in 2000:3000");
 }
 
-#[test]
-fn a_submit_that_waits_behind_upkeep_is_told_that_there_is_no_worker() {
-    let cluster = with_rows_a_block(600);
-    assert_eq!(class(&cluster), Splitting::Blocks);
+/// Appends a third bundle, and waits until the store has put off its segment.
+fn hinder_upkeep(cluster: &Deployment, table: &str) {
     let refusal = Condition::Refuses(("PUT", "/hashes/"), ("503 Slow Down", "SlowDown"));
     cluster.spoil(refusal, |link| link.to == "store");
-    write(&cluster, "txs", 2, |block| block);
-    cluster.ok("import txs txs");
+    write(cluster, table, 2, |block| block);
+    cluster.ok(&format!("import {table} {table} --allow-duplicates"));
     eventually("upkeep is under way", || {
         let spoiled = cluster.links.iter().map(|link| link.proxy.spoiled()).sum::<u64>();
         (spoiled > 0).then_some(()).ok_or(spoiled)
     });
+}
+
+#[test]
+fn a_submit_that_waits_behind_upkeep_is_told_that_there_is_no_worker() {
+    let cluster = with_rows_a_block(600);
+    assert_eq!(class(&cluster), Splitting::Blocks);
+    hinder_upkeep(&cluster, "txs");
     cluster.node("worker-1").kill();
     let dry_run = cluster.spawn("run join.sql --into out --blocks 0:1000 --dry-run");
     dry_run.until_it_says("Waiting for a worker to check the files: none is connected");
     cluster.spoil(Condition::Healthy, |_| true);
     cluster.node("worker-1").start();
     dry_run.finish().exits(0);
+}
+
+#[test]
+fn a_submit_does_not_wait_for_the_upkeep_of_a_table_that_it_does_not_read() {
+    let cluster = with_rows_a_block(600);
+    assert_eq!(class(&cluster), Splitting::Blocks);
+    cluster.write("txs.sql", "select min(block_number) as block_number from txs group by tx_hash");
+    let of_txs = || cluster.json::<DryRun>("run txs.sql --into new --dry-run").splitting;
+    write(&cluster, "txs", 2, |block| block);
+    cluster.ok("import txs txs");
+    assert_eq!(of_txs(), Splitting::Blocks);
+
+    hinder_upkeep(&cluster, "logs");
+    // Its check needs the column's turn, but no worker. Without one, upkeep never ends.
+    cluster.ok("import txs txs --only '[01]*' --replace");
+    cluster.node("worker-1").kill();
+    assert_eq!(of_txs(), Splitting::Blocks);
+}
+
+#[test]
+fn upkeep_that_keeps_failing_is_tried_ever_more_seldom() {
+    let cluster = with_rows_a_block(600);
+    assert_eq!(class(&cluster), Splitting::Blocks);
+    hinder_upkeep(&cluster, "txs");
+    cluster.node("worker-1").kill();
+    cluster.spoil(Condition::Healthy, |_| true);
+    for file in objects(&cluster, "uploads/default/txs/") {
+        cluster.block_on(store(&cluster).delete(&file)).unwrap();
+    }
+    cluster.node("worker-1").start();
+    eventually("its pause has doubled", || {
+        let log = cluster.node("catalog-1").log();
+        (log.contains("rest=10s") && log.contains("rest=20s")).then_some(()).ok_or(log)
+    });
 }
