@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::fmt;
+use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::{BlockRange, BlockSet, BundleId};
@@ -56,6 +57,10 @@ impl Attempt {
         let holders = |files: &[Extract], (block, hash)| {
             files.iter().filter(|it| it.read.blocks.get(&block) == Some(&hash)).count()
         };
+        let [new_rows, old_rows] = [&self.files, &source.files].map(|files| {
+            let each = files.iter().flat_map(|it| zip(it.hashes_from(0), &it.read.rows));
+            each.map(|(hash, rows)| (hash, u64::from(*rows))).into_grouping_map().sum()
+        });
         let from = self.from_block.unwrap_or(u64::MAX);
         let loses_only_orphans = |own: &Extract| {
             let forks = self.files.iter().filter_map(|it| {
@@ -68,7 +73,10 @@ impl Attempt {
             });
             let fork = forks.fold(u64::MAX, u64::min);
             let mut sound = own.hashes_from(from).take_while(|it| it.0 < fork);
-            sound.all(|it| holders(&self.files, it) >= holders(&source.files, it))
+            sound.all(|it| {
+                holders(&self.files, it) >= holders(&source.files, it)
+                    && new_rows.get(&it) >= old_rows.get(&it)
+            })
         };
         let mut hashes = self.files.iter().flat_map(|it| it.hashes_from(from));
         let is_lost = |it| holders(&self.files, it) == 0;

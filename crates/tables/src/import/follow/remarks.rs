@@ -91,7 +91,7 @@ impl Remark {
                  chain has gone back to its fork, {}run `{} --from-block {block} --replace`. Otherwise move it away, or \
                  extract its blocks again",
                 if *is_share {
-                    "move away the earlier extractions' files with rows from there on, and "
+                    "move away all files with orphaned rows, and the earlier extractions' files with rows from there on. Then "
                 } else {
                     ""
                 },

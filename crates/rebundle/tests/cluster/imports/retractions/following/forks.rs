@@ -158,3 +158,49 @@ fn files_in_the_store_are_checked_for_copies_in_a_reorg_too() {
     cluster.run(&import).exits(2).says("two copies");
     assert_eq!(cluster.numbers("logs"), rows(&logs(0..200, 0, 0)));
 }
+
+#[test]
+fn a_late_reorg_takes_no_rows_of_a_later_file_that_is_written_again_with_fewer() {
+    let cluster = Cluster::start("");
+    let mut folder = Folder::new(&cluster, "logs", false);
+    export_dense(&mut folder, [0, 100]);
+    let later = [logs(200..300, 1, 0), logs([299], 1, 1)].concat();
+    folder.export(&named(200..300), &later);
+    let mixed = [logs(0..200, 0, 0), later.clone()];
+    until_it_has(&cluster, &mut follow(&cluster, &folder), "logs", &mixed);
+
+    let chain = [logs(0..150, 0, 0), logs(150..200, 1, 0), later.clone()];
+    folder.export(&named(100..200), &chain.concat()[100..200]);
+    folder.export(&named(200..300), &later[..100]);
+    let mut follower = follow(&cluster, &folder);
+    eventually("it has judged the files", || {
+        let has_imported = cluster.numbers("logs") != rows(&mixed.concat());
+        (follower.has_ended() || has_imported).then_some(()).ok_or_else(|| follower.stderr())
+    });
+    assert_eq!(cluster.numbers("logs"), rows(&mixed.concat()));
+
+    folder.export(&named(200..300), &later);
+    until_it_has(&cluster, &mut follow(&cluster, &folder), "logs", &chain);
+}
+
+/// The join should go on. But nothing tells this folder from one whose exporter has missed the new fork's rows.
+#[test]
+fn known_issue_a_quiet_file_that_is_written_only_once_stops_its_joins() {
+    let cluster = Cluster::start("");
+    let [mut blocks, mut swaps] = ["blocks", "swaps"].map(|it| Folder::new(&cluster, it, false));
+    export_dense(&mut blocks, [0]);
+    until_it_has(&cluster, &mut follow(&cluster, &blocks), "blocks", &[logs(0..100, 0, 0)]);
+    let chain = [logs(0..90, 0, 0), logs(90..100, 1, 0)];
+    blocks.export(&named(0..100), &chain.concat());
+    swaps.export(&named(0..100), &logs([10], 0, 0));
+    let mut follower = follow(&cluster, &swaps);
+    until_it_has(&cluster, &mut follower, "swaps", &[logs([10], 0, 0)]);
+    until_it_has(&cluster, &mut follow(&cluster, &blocks), "blocks", &chain);
+    follower.until_it_says("wait for blocks 90:100");
+    cluster
+        .write("t.sql", "select block_number, b.n from blocks b join swaps using (block_number)");
+    cluster.run("run t.sql --into t").exits(2).says("different forks");
+    type_hint(&cluster, &follower);
+    cluster.ok("run t.sql --into t");
+    assert_eq!(cluster.numbers("t"), rows(&logs([10], 0, 0)));
+}

@@ -18,7 +18,7 @@ use rebundle_testkit::Cluster;
 use super::exporter::{Folder, Log, batch, hash, named, rows};
 
 const STEPS: usize = 8;
-const ONCE_STALLED: [u64; 8] = [24, 66, 96, 104, 124, 127, 139, 163];
+const ONCE_STALLED: [u64; 9] = [24, 66, 70, 96, 104, 124, 127, 139, 163];
 /// Shortly before a bundle's end.
 const FIRST_BLOCK: i64 = 950;
 
@@ -338,6 +338,11 @@ impl<'a> History<'a> {
         self.fork_at(file.blocks.end - 1) == Some(file.fork)
     }
 
+    fn has_orphans(&self, file: &Written) -> bool {
+        let mut rows = file.blocks.clone().filter_map(|it| file.first_row_from(it));
+        rows.any(|(block, fork)| self.fork_at(block) != Some(fork))
+    }
+
     /// With the source right, these change nothing.
     fn disturb(&mut self) {
         let file = self.files.values().choose(&mut self.rng).unwrap().clone();
@@ -438,10 +443,13 @@ impl<'a> History<'a> {
                     (false, _) if remark.to_lowercase().contains("move") => self.delete(&file.name),
                     (true, Some(command)) if command.contains("--from-block") => {
                         // All shards are imported together, and the hint is to leave out the orphans.
-                        let is_left_out = |it: &&Written| match back_from
-                            .filter(|_| self.superseded.contains(&it.name))
-                        {
-                            Some(from) => it.first_row_from(from).is_some(),
+                        let is_left_out = |it: &&Written| match back_from {
+                            Some(from) => {
+                                let is_earlier =
+                                    self.superseded.contains(&it.name) || !self.is_current(it);
+                                self.has_orphans(it)
+                                    || is_earlier && it.first_row_from(from).is_some()
+                            }
                             None => !self.is_current(it),
                         };
                         let orphans = self.files.values().filter(|_| !is_alone).filter(is_left_out);
