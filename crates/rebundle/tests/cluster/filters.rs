@@ -183,7 +183,7 @@ fn the_filter_of_a_long_file_of_many_addresses_is_bounded_and_hides_none() {
     assert!((15 << 20..=16 << 20).contains(&filter.size), "{}", filter.size);
 
     let sql = "select block_number, block_number as n from calls where address = ";
-    cluster.write("last.sql", &format!("{sql} 0x{:040x}", 1_000_000));
+    cluster.write("last.sql", format!("{sql} 0x{:040x}", 1_000_000));
     cluster.ok("run last.sql --into last");
     assert_eq!(cluster.numbers("last"), [850, 900, 950].map(|it| (it, it)));
 }

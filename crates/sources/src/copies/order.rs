@@ -1,7 +1,5 @@
 //! Shows in one pass that a file repeats no row, if it has them in order. Most files do, and any other is compared.
 
-use std::slice::from_ref;
-
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
@@ -52,7 +50,7 @@ impl Order {
         let Some(index) = &self.index else { return Some(()) };
         let indexes = cast(&batch[index], &DataType::Int64).ok();
         let indexes = indexes.filter(|it| it.null_count() == batch[index].logical_null_count())?;
-        let calls = hashes(batch, self.trace.as_ref().map_or(&[], from_ref)).ok()?;
+        let calls = hashes(batch, self.trace.as_slice()).ok()?;
         for (&block, index, call) in izip!(blocks, indexes.as_primitive::<Int64Type>(), calls) {
             // A row without an index, such as a block's reward, is no copy of any in its file.
             let Some(index) = index else { continue };

@@ -1,5 +1,7 @@
 //! A pruning waits for the tables that read the import, and what it strands later blocks them.
 
+use std::slice::from_ref;
+
 use std::ops::Range;
 
 use rebundle_testkit::Cluster;
@@ -69,7 +71,7 @@ fn a_join_to_a_growing_table_that_is_read_whole_stops_no_pruning() {
 
 /// `logs` has 3,000 blocks, and `txs` and `t` the first 1,000.
 fn with_a_lagging_source(function: &str) -> Cluster {
-    let cluster = logs("", &[0..1000]);
+    let cluster = logs("", from_ref(&(0..1000)));
     grow(&cluster, "txs", 0..1000, PLUS);
     run(&cluster, "t", function, "").exits(0);
     grow(&cluster, "logs", 1000..2000, PLUS);
@@ -97,7 +99,7 @@ fn a_pruning_waits_for_another_source_that_lags_or_has_a_gap() {
 
 #[test]
 fn a_pruning_waits_for_a_lagging_source_that_is_read_whole() {
-    let cluster = logs("", &[0..1000]);
+    let cluster = logs("", from_ref(&(0..1000)));
     grow(&cluster, "txs", 0..1000, PLUS);
     let function = "select l.block_number, p.n from logs l left join txs p on p.n = l.n";
     run(&cluster, "t", function, "").exits(0);
