@@ -146,13 +146,14 @@ fn runs_of_each_format_roll_back() {
 #[test]
 fn an_analyst_of_each_format_keeps_their_token_rights_and_history() {
     for (cluster, runs) in each_format().zip([11, 20, 20, 20, 31, 41, 40, 40]) {
-        cluster.ok("faults --clear");
         // Another test's cluster may have taken the ports that the file names.
         let old = std::fs::read(cluster.path("ann.json")).unwrap();
         let Connection { token, .. } = serde_json::from_slice(&old).unwrap();
         let anns = Connection { token, ..cluster.connection() };
         cluster.write("ann.json", serde_json::to_vec(&anns).unwrap());
         assert_eq!(cluster.json::<Vec<RunStatus>>("runs --cluster ann.json").len(), runs);
+        // Only now, since a refresh that the faults hold up goes on to start a run.
+        cluster.ok("faults --clear");
         cluster.run("run double.sql --into retained --cluster ann.json").exits(2);
         cluster.ok("run double.sql --into anns --cluster ann.json");
         assert_eq!(cluster.numbers("anns"), times(2));
