@@ -1,6 +1,6 @@
 # A full request for every turn
 
-[The main job](where-the-time-goes.md#at-full-size) is bound by the catalog's 350 requests a minute. It had two dips to 3 requests a second, and nobody had timed it with [late looks](looking-late.md).
+[The main job](where-the-time-goes.md#the-first-run-on-800-slots) is bound by the catalog's 350 requests a minute. It had two dips to 3 requests a second, and nobody had timed it with [late looks](looking-late.md).
 
 ## What a slow store does
 

@@ -1,6 +1,6 @@
 # Hot bundles in pieces
 
-[At full size](where-the-time-goes.md#at-full-size), the hot bundles made a tail of 57 s, and a small run took 87 s. A task was [split](splitting.md) only once it had shown
+[At full size](where-the-time-goes.md#the-first-run-on-800-slots), the hot bundles made a tail of 57 s, and a small run took 87 s. A task was [split](splitting.md) only once it had shown
 its pace, and [never while the store was slow](budgeting-transfers.md). At that size it always is, so a bundle of 3 GB stayed on one slot for as long as the whole job.
 
 ## The design

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Of a small run's 33 serial trips to the store, 14 came after its last commit. [On 800 slots](where-the-time-goes.md#at-full-size), twelve runs
+Of a small run's 33 serial trips to the store, 14 came after its last commit. [On 800 slots](where-the-time-goes.md#the-first-run-on-800-slots), twelve runs
 returned up to 14 s after the last upload. Each table had 42,000 files, and the slowest 1% of uploads took 17 times the typical one.
 Beside twelve first runs of 10,000 bundles on one machine, the worst small run had risen from 4 s in 0.7.0 to 12 s in 0.8.0.
 

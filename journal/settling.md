@@ -94,7 +94,7 @@ A log of the backlog, second by second, showed what the totals had hidden. A cho
 3. The gap between requests was then taken from two noisy spacings of answers, at about twice the true one, and eased by 1% an answer.
 4. Under a gap the queue is short, so the unused window went on growing. When the gap ended, it could flood the catalog again.
 
-Now a window halves for each 2 s in which under half of it is used, and at a queue of 0.5 s. A refusal ends it, and it does not grow under a gap. The two dips of [the main job](where-the-time-goes.md#at-full-size)
+Now a window halves for each 2 s in which under half of it is used, and at a queue of 0.5 s. A refusal ends it, and it does not grow under a gap. The two dips of [the main job](where-the-time-goes.md#the-first-run-on-800-slots)
 look like this, but were not traced.
 
 With this and the next change, the choked dozen of 7,000 bundles went from 1,841 to 2,423 a second. Each ran once, on 8 cores of a loaded machine, with 64 slots.

@@ -65,7 +65,7 @@ The Polars pool took 124 CPU s. Peaks are still 490 to 505 MB, so the margin is 
 
 ## Twelve models on a hot bundle
 
-[At full size](where-the-time-goes.md#at-full-size), nearly every hot bundle got its slot killed. One slot shows the same on the stand-in, with the same twelve models, 15 ms a request and capped connections.
+[At full size](where-the-time-goes.md#the-first-run-on-800-slots), nearly every hot bundle got its slot killed. One slot shows the same on the stand-in, with the same twelve models, 15 ms a request and capped connections.
 The bundles are from `bench/shard.py generate --set mixed --seed 5 --hot 1`. Each row is one run on a busy machine, sampled every 20 ms. Sizes are in MiB.
 
 | Build | Bundles | MB/s a connection | Most data | Code | Peak |

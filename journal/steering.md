@@ -33,4 +33,4 @@ It does nothing for the bytes that a slow machine holds itself. [Machines that d
 
 ## Result
 
-On [800 slots](where-the-time-goes.md#at-full-size), the two slowest of 184 store machines received 41 MB/s, of which 39 went to their own disks. The mean was 110. No run without steering was timed on those machines.
+On [800 slots](where-the-time-goes.md#the-first-run-on-800-slots), the two slowest of 184 store machines received 41 MB/s, of which 39 went to their own disks. The mean was 110. No run without steering was timed on those machines.

@@ -85,7 +85,111 @@ The first runs, which are not timed above, showed two more things:
 
 Importing the tables in place took 224 s.
 
-## At full size
+## The whole job
+
+One run of 837d5313: all twelve mixed models, rerun at once over 42,000 bundles on 800 slots, under the standard faults and with filters on. The four tables have 2,201 GB, or 52 MB a bundle, and 64 bundles have 2 GB each.
+There were 50 workers of 8 cores and 16 slots, and MinIO without parity on 196 machines of 4, with `net.ipv4.tcp_mem` tripled. Each catalog had 8 cores and each scheduler 4. The workers' caches were warm from the run with the bug.
+
+The runs read 1,643 GB, of which about 1,390 crossed the network, and wrote 1,176 GB. **All 504,000 bundles, with 23,636,272,462 rows, equalled Polars' answers.**
+
+**It took 182.2 s, and the limit is 176 s.** That is the catalog's: 504,000 jobs at 500 a request and 350 requests a minute need 173 s, and 2% of the replies are lost. The workers moved 20 GB/s while every slot was busy,
+at which their 2,660 GB need 133 s. The slots' 21,300 CPU seconds need 53 s.
+
+| | First run | Target | This run |
+|---|--:|--:|--:|
+| Until the slowest is settled | 247 s, on 25 MB | 190 s | 182 s |
+| From 90% to the last | 57 s | 25 s | 18 s |
+| Slots killed | 65 | None | One, not for its memory: **missed** |
+| A small run meanwhile, at worst | 87 s | 10 s | 10.1 s: **missed** |
+| From the imports until a join by hash can start | Over 440 s | 60 s | 51 s after the last import. 71 s after those of its own two tables: **missed** |
+
+| Phase, s | Half | 90% | Last |
+| --- | --: | --: | --: |
+| Workers read | 146 | 147 | 148 |
+| Workers compute | 148 | 150 | 158 |
+| Workers upload | 148 | 150 | 151 |
+| Runs return | 181 | 182 | 182 |
+| Bundles are settled | 94 | 164 | 182 |
+
+| Request, s | Count | Typical | Slowest 1% |
+| --- | --: | --: | --: |
+| Listing the runs | 185 | 0.33 | 2.34 |
+| Uploading 1 MiB with curl | 269 | 0.11 | 1.23 |
+| A small run | 13 | 6.50 | 10.11 |
+
+Until 90% of the bundles were settled, at 164.2 s:
+
+| Slots | Share |
+| --- | --: |
+| Computing | 13% |
+| Waiting for a core | 4% |
+| Waiting for the store | 56% |
+| Without a task | 28% |
+
+| Runs wait for | Share |
+| --- | --: |
+| store | 81% |
+| slots | 0% |
+| catalog | 19% |
+
+| Cores | Busy | On disk | Stolen | Idle | Busiest | GB/s in | Out | Disk read | Written | Programs |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| 2 catalog | 12% | 0% | 2% | 87% | 25% | 0.01 | 0.01 | 0.00 | 0.00 | catalog 9%, tunnels 1% |
+| 1 client | 5% | 0% | 1% | 96% | 6% | 0.00 | 0.00 | 0.00 | 0.00 | tunnels 1% |
+| 2 scheduler | 24% | 0% | 2% | 74% | 49% | 0.03 | 0.01 | 0.00 | 0.00 | scheduler 14%, tunnels 4% |
+| 1 state | 20% | 0% | 2% | 79% | 22% | 0.03 | 0.01 | 0.00 | 0.01 | store 10%, tunnels 4% |
+| 196 store | 45% | 1% | 8% | 45% | 80% | 26.30 | 27.98 | 2.29 | 7.60 | minio 16%, tunnels 13% |
+| 50 worker | 53% | 0% | 8% | 40% | 77% | 8.49 | 7.76 | 0.14 | 2.10 | slot 32%, tunnels 7% |
+
+| Worker | Done, s | Read, GB | CPU s | Stolen s |
+| --- | --: | --: | --: | --: |
+| Last | 158 | 9 | 292 | 705 |
+| Last but 1 | 157 | 15 | 342 | 528 |
+| Last but 2 | 152 | 27 | 437 | 94 |
+| Median | 148 | 28 | 437 | 55 |
+
+**The catalog set the pace from second 5 to the end.** The scheduler sent it 1,051 requests in 180 s, and none was refused. The backlog rose to 99,000 jobs, the workers were done by second 151,
+and the tail is that backlog draining at the limit. The last workers were those whose hosts took a third to half of their CPU time, and they held nothing up. The other 6 s are the first commit, at 4 s, and the tables' metadata.
+
+### What each change gained by itself
+
+The machines were lent for one run, so these are from one machine, mostly one run each. "Virtual" is the real scheduler with model workers, at full size.
+
+| Change | Measured | Before | After |
+|---|---|--:|--:|
+| [Hot bundles in pieces](hot-bundles.md) | Virtual, with a window | 197.9 s | 179.9 s |
+| | The mixed models on 8 slots and a slow store | 79.1 s | 24.5 s |
+| [A full request in each turn](every-turn.md) | Virtual, with a prompt store | 180.4 s | 177.7 s |
+| | Virtual, with a harsh tail, on two seeds | 772, 660 s | 185, 194 s |
+| [Joined reads](few-requests.md) | GETs a bundle; MinIO's stripes over the bytes | 31.4; 1.62 | 19.8; 1.36 |
+| [Fewer trips](serial-trips.md) | The worst small run beside twelve first runs of 10,000 bundles | 11.1 s | 5.1 s |
+| [Backups of inspections](inspect-tasks.md) | An import with one worker of four at 5% speed | 34.2 s | 12.0 s |
+| [Filters in the import's pass](skipping-bundles.md) | Times that an import reads its files | 1.65 | 1.11 |
+| [The index of hashes](hash-keys.md) | Requests for 250 million rows | 9,416 | 4,964 |
+| | A first run's CPU time over a rerun's, once the index is made | 1.30, 1.37 | 1.07, 1.01 |
+
+The fixes between 0.8.0 and ce7ab7cb, which came before these, were timed on a quiet machine in three turns each. The mixed models' reruns took 2.5 to 3.3 s against 2.5 to 2.9, and the decoders' 1.0 to 1.1 against 1.1 to 1.2.
+Twelve choked reruns of 4,000 tiny bundles took 20.9 to 22.1 s against 21.4 to 22.1. Without the limit they took 12.3 to 14.1 against 11.6 to 13.7, and unchanged ones 11.0 to 16.1 against 9.5 to 13.0.
+
+### Before the reruns
+
+| Step | Took | Limit | |
+|---|--:|--:|---|
+| Importing the four tables | 416 s | 110 s | The script's deadline stopped three of them at 330 s, when the two large ones' files had been examined. Repeated 12 s later, they read none of those again, and took 36 to 74 s |
+| The index of 14 billion hashes | 71 s | 27 s | Workers read 478 GB, wrote 152 and used 4,400 CPU seconds |
+| The run with the bug, without faults | 155 s | | It read 1,617 GB, at the store's pace |
+
+**Wrong guess:** that the import would take 130 to 170 s. Workers read 2,683 GB, or 1.22 times the files, with 28,400 CPU seconds, and half of their cores idled. For two minutes they read 10 to 12 GB/s, with eight inspections each.
+Then it was 7 to 8 GB/s, with two to six. So more inspections at once are the next thing to try, and then the serial end of each import. Neither was traced.
+
+### When both leaders fail
+
+The same cluster reran the first 8,000 bundles. At second 17, the active scheduler, the active catalog and five workers were cut off for good. **All 96,000 bundles were right.**
+
+It took 56.9 s. There was no calm twin, but at the pace above it would take about 40 s. The new scheduler was active within 6 s, with 33,400 unresolved jobs. It settled those at 1,400 a second, though it sent six requests a second,
+so they were half full. That cost about 12 s, and 30 s was the longest that a bundle was unresolved.
+
+## The first run on 800 slots
 
 One run of b5d64c52 with a draft of the new window (013a0b1f): twelve reruns of 42,000 bundles on 800 slots. There were 66 workers of 8 cores, and MinIO without parity on 184 machines of 4.
 Each worker had 12 or 13 slots, since they mostly wait. The caches were cold, and `catalog.filters` was off.
@@ -175,16 +279,21 @@ On this cluster, two of four imports at once failed after 30 s, waiting for a la
 
 ## What stands in the way
 
+The reruns are within 4% of the catalog's limit. The store would take over near 70 MB a bundle. The rest is beside them, and none of it has a test on one machine yet.
+
 | | Measured |
 |---|---|
-| A shared task of a hot bundle nearly fills its slot | 65 slots were killed, and those bundles read four times or more. [Two causes are mended](slot-memory.md), on one machine only, and the margin is 40 MiB |
+| An import keeps half of the workers' cores idle, and ends in serial steps | 416 s, against the store's 110 |
+| A small run waits in the store's queues, and each write of the state for its mark in the data bucket | 6 to 10 s while workers were busy, and 2 to 3 s after |
+| After a takeover, unresolved jobs are settled at half of the catalog's limit | 1,400 a second, for 24 s |
+| A worker kills a slot, probably one whose revoked task has not ended in 5 s | Once in the reruns and once in the run with the bug, each in the first 12 s. No attempt failed |
+| MinIO is slow to list a prefix under load | One page took over 40 s, and a collection failed until its next try |
+| The index of hashes is at 2.6 times its roofline | 71 s, of which the first 20 were beside the end of the traces' import |
+| Each piece of a hot bundle reads all of a file that is not sorted | On one machine and a store of 60 MB/s, 1.2 GB took 76 s, against 41 s whole |
 | The loss of a store machine stalls every run | For 30 s. On one machine it now [costs 20 s, or 10 with a setting of MinIO's](racing-uploads.md) |
-| Imports are slow at this size | Logs and transactions took 255 s. The traces had not ended after 830 s, since a column of only nulls had one worker read every file again. That is mended, but not timed |
-| An inspection has no backup | On one slow worker, an inspection had used 4 CPU seconds after 409 s |
-| The first submit of a join by hash alone indexes both tables | Not ended after 440 s, for 13 billion rows |
-| Inspections are outside the window | Beside that check and just after it, three first runs did an eighth of their bundles in 70 s, and the rest in 50 s |
-| Uploads in parts wait for a slow holder, though another key would go elsewhere | The slowest 1% of uploads of 1 MiB took 17 times the typical one |
+| Uploads in parts wait for a slow holder, though another key would go elsewhere | The slowest 1% of uploads of 1 MiB took 11 times the typical one |
 
-The second question has only half an answer. 104 slots moved 1.0 GB/s without steering, on 20 store machines. 800 moved 22 GB/s with it, on 184, until the catalog held them back.
+The second question has only half an answer. 104 slots moved 1.0 GB/s without steering, on 20 store machines. 800 moved 20 to 22 GB/s with it, on 184 and 196, until the catalog held them back.
 
-The release has local mends since that run and no redesign. It was not run at full size again, since the 25 core-hours that were left would not start such a cluster.
+The second run on 800 slots took 704 core-hours, of which 150 went on starting the machines and 158 on generating the chain. Six of 246 machines had lost a quarter to three fifths of their CPU time,
+and left their last shards for a second pass on the others.

@@ -133,7 +133,7 @@ STEPS = {
     "start": Step(start, None, 180),
     "ceiling": Step(ceiling, ["worker"], 60),
     "generate": Step(generate, ["worker", "store"], 540),
-    "import": Step(import_tables, ["client"], 400),
+    "import": Step(import_tables, ["client"], 540),
     "prepare": Step(prepare, ["client"], 240),
     "bug": Step(run_with_bug, ["client"], 300),
     "rerun": Step(rerun, ["client"], 400),
