@@ -1,8 +1,7 @@
 //! A pruning waits for the tables that read the import, and what it strands later blocks them.
 
-use std::slice::from_ref;
-
 use std::ops::Range;
+use std::slice::from_ref;
 
 use rebundle_testkit::Cluster;
 
