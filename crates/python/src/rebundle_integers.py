@@ -14,7 +14,7 @@ from rebundle_wrapping import UNNAMED, Conversion, Misuse, wrap
 WIDE = (pa.int64().id, pa.uint64().id)
 FOR_PANDAS = (
     "write `to_pandas(types_mapper=pd.ArrowDtype)`, or first leave the column out, "
-    "fill its nulls or cast it to a double"
+    "fill its nulls or write `cast(pa.float64(), safe=False)`"
 )
 FOR_NUMPY = (
     "use `to_pylist()`, or first `fill_null(0)`. To accept the rounding of plain integers, "
