@@ -145,8 +145,8 @@ async fn a_worker_remembers_enough_to_halt_a_catalog_whose_store_went_back() {
     };
     assert_eq!(
         halt.to_string(),
-        "the store has gone back in time: another node saw the catalog's state at version 6, but \
-         the store held version 1"
+        "the store has gone back in time: another node saw the catalog's state at version 7, but \
+         the store held version 2"
     );
 }
 
