@@ -43,16 +43,20 @@ struct Kind {
     /// Make the scheduler panic too, and not only the catalog
     #[arg(long)]
     panics: bool,
+    /// Have the catalog ask workers for inspections
+    #[arg(long)]
+    inspections: bool,
 }
 
 impl Kind {
     fn scenario(&self, seed: u64) -> Scenario {
-        let scenario = match self {
+        let mut scenario = match self {
             Self { stages: true, .. } => Scenario::with_stages(seed),
             Self { refreshes: true, .. } => Scenario::with_refreshes(seed),
             Self { appends: true, .. } => Scenario::with_appends(seed),
             _ => Scenario::new(seed),
         };
+        scenario.has_inspections |= self.inspections;
         if self.panics { scenario.and_panics() } else { scenario }
     }
 }

@@ -76,6 +76,17 @@ impl Oracle {
         }
     }
 
+    /// After each swap, since the next one of the same write may take its rows away again.
+    pub(super) fn note_peak_stakes(&mut self) {
+        let open = self.stakes.keys().filter(|id| !self.runs[*id].is_closed);
+        for (id, rows) in
+            open.map(|id| (id.clone(), self.rows_at_stake(&self.runs[id]))).collect_vec()
+        {
+            let stake = self.stakes.get_mut(&id).expect("it was just listed");
+            stake.peak = stake.peak.max(stake.replaced + rows);
+        }
+    }
+
     /// Before each swap, which puts in that many rows.
     pub(super) fn note_rows_replaced(&mut self, job: &JobId, rows: u64) -> Verdict {
         let opened = &self.runs[&job.run].opened;

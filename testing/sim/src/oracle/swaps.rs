@@ -112,6 +112,7 @@ impl Oracle {
                 let fit = views.iter().position(|it| !is_undo || self.in_view(it.clone(), fits));
                 let view = views.swap_remove(fit.unwrap_or(0));
                 touched.insert(self.in_view(view, |it| it.note_swap(id, rows, &before, bucket))?);
+                self.note_peak_stakes();
             }
         }
         self.note_rows_at_stake();
