@@ -114,3 +114,4 @@ one by one, against the rows promised for all of them. So a run that had promise
 
 The guard records the table's version at each release, so no other swap reads anything more. Rows that a refresh has put there are left out: it adds a few
 to a table whose rerun has promised barely a tenth. If the release came early, the catalog knows only part of the run's rows, and may refuse such a bundle of a sound run.
+So the scheduler [takes no early release](bugs/early-release-stops-a-sound-run.md) that an older run has overtaken.

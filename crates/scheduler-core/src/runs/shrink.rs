@@ -30,6 +30,8 @@ pub(crate) struct HeldBack {
     overtaken_rows: u64,
     /// How many jobs have left. Another may have come in the place of one, with as many rows.
     departures: u64,
+    /// How many older runs on its table have ended. Each may have added rows since a count.
+    older_ended: u64,
     /// This scheduler recorded the run, and no other run on its table has ended since.
     pub(super) no_rival_has_ended: bool,
 }
@@ -40,6 +42,7 @@ pub(crate) struct Offer {
     jobs: u64,
     rows: u64,
     departures: u64,
+    older_ended: u64,
 }
 
 impl HeldBack {
@@ -62,7 +65,8 @@ impl HeldBack {
     }
 
     pub fn offer(&self) -> Offer {
-        Offer { jobs: self.len(), rows: self.rows, departures: self.departures }
+        let &Self { rows, departures, older_ended, .. } = self;
+        Offer { jobs: self.len(), rows, departures, older_ended }
     }
 
     /// Whether every job of that offer is still here, with the same results.
@@ -179,7 +183,8 @@ impl Scheduler {
         let mut may_start = true;
         for id in above.map(|it| it.id().clone()).collect_vec() {
             let run = self.runs.get_mut(&id).expect("it was just there");
-            if !run.header.guarded && run.unsealed() > 0 {
+            // Even a sealed job may fail, and be made again.
+            if !run.header.guarded && run.sealed + run.unsealed() > 0 {
                 self.out.count(Rare::GuardedAgain);
                 run.header.guarded = true;
                 self.out.write(run.header.save());
@@ -205,7 +210,10 @@ impl Scheduler {
         let rivals =
             self.runs.values().filter(|it| it.header.target == *target || it.table() == table);
         for id in rivals.map(|run| run.id().clone()).collect_vec() {
-            self.runs.get_mut(&id).expect("it was just there").held_back.no_rival_has_ended = false;
+            let is_newer = is_older(&self.runs[ended].header, &self.runs[&id].header);
+            let held_back = &mut self.runs.get_mut(&id).expect("it was just there").held_back;
+            held_back.no_rival_has_ended = false;
+            held_back.older_ended += u64::from(is_newer);
             self.ask_for_release(&id);
         }
     }
@@ -227,10 +235,18 @@ impl Scheduler {
     }
 
     pub(crate) fn on_rows_counted(&mut self, id: &RunId, offer: Offer, count: RowCount) {
-        let Some(run) = self.runs.get_mut(id).filter(|run| run.is_working() && run.header.guarded)
+        let Some(run) = self.runs.get(id).filter(|run| run.is_working() && run.header.guarded)
         else {
             return;
         };
+        let is_whole = offer == run.held_back.offer() && run.has_held_back_all_it_has_left();
+        // The catalog would judge the swaps by part of this run's rows, against all of the older one's.
+        if !is_whole
+            && (self.has_older_run_at_work(run) || offer.older_ended != run.held_back.older_ended)
+        {
+            return self.ask_for_release(id);
+        }
+        let run = self.runs.get_mut(id).expect("it was just there");
         if run.seems_to_shrink() && !count.shrinks() {
             self.out.count(Rare::GuardLiftedByCount);
         }
@@ -241,7 +257,7 @@ impl Scheduler {
             return self.lift_guard(id);
         }
         run.held_back.overtaken_rows = (run.rows + offer.rows).saturating_sub(count.after);
-        if offer != run.held_back.offer() || !run.has_held_back_all_it_has_left() {
+        if !is_whole {
             return self.ask_for_release(id);
         }
         // The failed bundles may have the rows, so a resumed run is judged again.

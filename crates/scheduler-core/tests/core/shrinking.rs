@@ -280,3 +280,30 @@ fn a_released_run_is_judged_whole_again_if_an_older_one_fills_its_range_meanwhil
         assert_eq!((state, counts.committed), due);
     }
 }
+
+#[test]
+fn a_sound_run_is_not_stopped_by_an_older_one_that_resumes_during_its_release() {
+    // The older run is still at work when the answer comes, or has ended.
+    for late_ms in [700, 20_000] {
+        let mut world = unfilled(|bundle| bundle == 0 || bundle >= 20);
+        world.submit(Ask::new("good-start").table("t").only(0..1));
+        world.finish("good-start");
+        // It waits for no digests, which would come behind that answer.
+        let older = Ask { rewrite: true, allow_shrink: true, priority: 1, ..Ask::new("good") };
+        world.submit(older.table("t"));
+        world.cancel("good").unwrap();
+        world.wait("good");
+        world.submit(Ask::new("newer").table("t"));
+        world.pass(50);
+        world.reply_ms = late_ms;
+        world.until(|world| world.status("newer").held_back > 0);
+        world.pass(50);
+        world.reply_ms = 1;
+        world.lose_request = Box::new(|it| matches!(it.body, RequestBody::Control(_)));
+        world.resume("good").unwrap();
+        world.pass(late_ms);
+        world.lose_request = Box::new(|_| false);
+        world.finish("newer");
+        assert_eq!(world.holders("t"), vec!["newer"; 40]);
+    }
+}

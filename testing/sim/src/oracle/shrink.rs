@@ -129,7 +129,9 @@ impl Oracle {
         {
             lost = lost.max(stake.peak);
         }
-        stake.is_outgrown && lost > 0 && own.map(rows).sum::<u64>() * 10 <= lost
+        lost > 0
+            && own.map(rows).sum::<u64>() * 10 <= lost
+            && self.may_be_refused_the_rest(&job.run)
     }
 
     fn rows_that_could_land(&self, run: &Run) -> u64 {

@@ -37,6 +37,7 @@ pub struct Ask {
     pub transforms_table: bool,
     pub priority: i8,
     pub allow_shrink: bool,
+    pub rewrite: bool,
     /// The bundles that only their output can clear.
     pub watched: std::ops::Range<u64>,
     pub column: ColumnType,
@@ -55,6 +56,7 @@ impl Ask {
             transforms_table: false,
             priority: 0,
             allow_shrink: false,
+            rewrite: false,
             watched: 0..0,
             column: ColumnType::String,
         }
@@ -218,7 +220,7 @@ impl World {
         let bundles = ask.bundles.clone().unwrap_or(0..self.rows.len() as u64);
         let column = |name: &str, ty| Column::new(name, ty);
         let request = FunctionRun {
-            rewrite: false,
+            rewrite: ask.rewrite,
             function: Function::new(Language::Sql, "copy"),
             into: id(&ask.into),
             from: Vec::new(),
