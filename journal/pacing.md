@@ -84,3 +84,13 @@ Sealed jobs moved into `CommitQueue`, from which the backlog and the unresolved 
 wait for a pause in submits stays, and now also holds back a full quota: see
 [sharing-scans.md](sharing-scans.md#a-burst-of-submits). The rules for a last batch and for resends were
 kept without measuring them again.
+
+## The gap after a refusal
+
+The gap was a guess that eased by 1% an answer, which [took minutes](bugs/slow-pace-after-a-refusal.md) where answers are seconds apart.
+
+| Option | Verdict |
+|---|---|
+| Ease by time, not by answers | Not built. The pace is then a sawtooth, and each tooth ends in a refusal |
+| Drop the gap, and go by the measured [turns](every-turn.md) | Not built. They need four answers with a queue, which is 40 s at 6 a minute, and say nothing of a catalog that refuses for want of room |
+| **Each answer sets the gap from the queue that it reports** | Chosen. The queue ends one turn after the newest request's, so one answer gives the spacing. With no queue the gap halves at least. It took the place of four constants |

@@ -174,8 +174,12 @@ impl Catalog {
     fn release(&mut self, now: Tick, actions: Vec<Action>) {
         for action in actions {
             match action {
-                Action::Reply(peer, reply @ Reply { body: ReplyBody::Jobs(_), .. }) => {
+                Action::Reply(peer, reply) => {
                     let reply = Reply { queue_ms: millis(self.faults.queue(now)), ..reply };
+                    if !matches!(reply.body, ReplyBody::Jobs(_)) {
+                        self.actions.push(Action::Reply(peer, reply));
+                        continue;
+                    }
                     let waits = self.faults.reply();
                     for (wait, copy) in waits.iter().zip(std::iter::repeat_n(reply, waits.len())) {
                         self.later(now + *wait, Later::Send(peer, copy));

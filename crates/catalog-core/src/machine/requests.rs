@@ -57,7 +57,7 @@ impl Catalog {
         match fate {
             Fate::Overloaded => {
                 let refusals = parts.iter().map(|it| refusal(it.id, ReplyBody::Overloaded));
-                self.actions.extend(refusals.map(|it| Action::Reply(peer, it)));
+                self.release(now, refusals.map(|it| Action::Reply(peer, it)).collect());
             }
             Fate::After(waits) => {
                 for (wait, copy) in waits.iter().zip(std::iter::repeat_n(parts, waits.len())) {

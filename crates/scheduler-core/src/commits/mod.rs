@@ -132,23 +132,23 @@ impl Scheduler {
         let (now, lookups) = (self.now.tick, Duration::from_millis(lookup_ms));
         let queue = Duration::from_millis(queue_ms);
         let in_flight = self.catalog.queue.awaited().len();
-        if body != ReplyBody::Overloaded {
-            self.catalog.pace.note_queue(queue, in_flight);
-        }
         match body {
             ReplyBody::Jobs(answers) => {
+                self.catalog.pace.note_queue(queue, in_flight);
                 self.on_job_answers(id, answers);
                 self.renew_readings();
                 self.catalog.pace.resize(now, id, queue, in_flight);
+                self.catalog.pace.correct_gap(now, id, queue);
                 self.catalog.pace.answered(now, id, lookups, self.catalog.quota.is_limited(now));
             }
             ReplyBody::Control(answers) => {
+                self.catalog.pace.correct_gap(now, id, queue);
                 self.catalog.pace.answered(now, id, lookups, false);
                 self.on_control_answers(id, answers);
             }
             ReplyBody::Overloaded => {
                 self.out.count(Rare::RequestRefused);
-                self.catalog.pace.refused(id);
+                self.catalog.pace.refused(now, id, queue);
                 self.on_batch_refused(id);
                 self.catalog.control.stop_awaiting(id);
             }

@@ -1,9 +1,10 @@
 //! Finds how often the catalog can be asked, from how it answers.
 //!
-//! Late answers lengthen the time for which part-filled batches gather. Refusals also set a least
-//! gap between any two requests. Prompt answers shorten both again, and after minutes without a
-//! refusal any answer shortens the gap by much. A lost reply, or a single late one, is a fault of the
-//! link and changes neither.
+//! Late answers lengthen the time for which part-filled batches gather. Prompt ones shorten it
+//! again. A lost reply, or a single late one, is a fault of the link and changes nothing.
+//!
+//! A refusal sets a least gap between any two requests. That is a guess, and each later answer corrects
+//! it by the queue that it reports. So the gap is that of the catalog's turns, and ends with its limit.
 //!
 //! The time for which the catalog waited on the store makes no answer late.
 //!
@@ -22,21 +23,14 @@ use itertools::Itertools;
 use rebundle_model::Tick;
 use rebundle_model::catalog_link::RequestId;
 
-use super::turns::Turns;
+use super::turns::{LEAST_TELLING, Turns};
 
 /// How long a part-filled batch gathers when nobody is waiting for it and nothing pushes back.
 const LEAST_LINGER: Duration = Duration::from_millis(250);
 const LONGEST_LINGER: Duration = Duration::from_secs(5);
 const FIRST_GAP: Duration = Duration::from_millis(50);
 const LONGEST_GAP: Duration = Duration::from_secs(60);
-/// One refusal undoes the easing of some 40 prompt answers, which keeps refusals under 3%.
 const BACK_OFF: f64 = 1.5;
-const MARGIN: f64 = 1.25;
-const EASE_GAP: f64 = 0.99;
-/// A limit that has refused nothing for this long has probably ended. At a wide gap, answers are too
-/// few for the usual easing to find that out.
-const CALM: Duration = Duration::from_secs(180);
-const EASE_GAP_WHEN_CALM: f64 = 0.75;
 const EASE_LINGER: f64 = 0.9;
 /// After this long without a request, what was learnt of the limit is stale.
 const FORGET_AFTER: Duration = Duration::from_secs(10);
@@ -75,12 +69,9 @@ pub(crate) struct Pace {
     linger: Option<Duration>,
     last_sent: Option<Tick>,
     last_batch: Option<Tick>,
-    backed_off: Option<RequestId>,
-    /// When the newest request had been sent at the last refusal.
-    last_refused: Tick,
-    /// When each was sent, and its commits unless it was a control request.
-    unanswered: BTreeMap<RequestId, (Tick, Option<usize>)>,
-    answered_at: VecDeque<Tick>,
+    /// The replies to so many of the first requests say nothing newer than the gap.
+    gap_knows: u64,
+    unanswered: BTreeMap<RequestId, Sent>,
     waits: VecDeque<Duration>,
     /// The newest request with jobs that has been answered, and when any such was last.
     passed: Option<(RequestId, Tick)>,
@@ -93,6 +84,15 @@ pub(crate) struct Pace {
     last_late: Tick,
     last_slow: Option<Tick>,
     timeouts_in_a_row: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Sent {
+    at: Tick,
+    /// How many had been sent with it.
+    number: u64,
+    /// None for a control request.
+    commits: Option<usize>,
 }
 
 impl Pace {
@@ -147,12 +147,12 @@ impl Pace {
 
     /// The commits in a request, until it is [`Self::answered`].
     pub(super) fn commits_in(&self, id: RequestId) -> Option<usize> {
-        self.unanswered.get(&id)?.1
+        self.unanswered.get(&id)?.commits
     }
 
     /// For an answer about jobs, before [`Self::answered`]. A window that is not used does not widen.
     pub(super) fn resize(&mut self, now: Tick, id: RequestId, queue: Duration, in_flight: usize) {
-        let Some(&(sent, _)) = self.unanswered.get(&id) else { return };
+        let Some(&Sent { at: sent, .. }) = self.unanswered.get(&id) else { return };
         let wait = now - sent;
         // One that has been passed may have been delayed on its way, and tell of an old queue.
         if self.passed.is_none_or(|(newest, _)| newest < id) {
@@ -201,7 +201,6 @@ impl Pace {
         let stale_after = FORGET_AFTER + self.gap.unwrap_or_default() * 2;
         if self.last_sent.replace(now).is_some_and(|sent| now - sent > stale_after) {
             (self.gap, self.linger, self.late_in_a_row, self.extra) = (None, None, 0, 0);
-            self.answered_at.clear();
             self.waits.clear();
             self.turns = Turns::default();
         }
@@ -213,7 +212,7 @@ impl Pace {
             self.last_batch = Some(now);
         }
         self.requests_sent += 1;
-        self.unanswered.insert(id, (now, commits));
+        self.unanswered.insert(id, Sent { at: now, number: self.requests_sent, commits });
         if self.unanswered.len() > REMEMBERED_REQUESTS {
             self.unanswered.pop_first();
         }
@@ -227,29 +226,27 @@ impl Pace {
         lookups: Duration,
         swaps_are_limited: bool,
     ) {
-        let Some((sent, commits)) = self.unanswered.remove(&id) else { return };
+        let Some(Sent { at: sent, commits, .. }) = self.unanswered.remove(&id) else { return };
         let wait = now - sent;
         self.timeouts_in_a_row = 0;
-        remember(&mut self.answered_at, now);
         let own_wait = wait.saturating_sub(lookups);
         let quickest = self.quickest.map_or(own_wait, |quickest| quickest.min(own_wait));
         self.quickest = Some(quickest);
         let is_late = own_wait > quickest + LATE_BY + PER_COMMIT * commits.unwrap_or(0) as u32;
         if commits.is_some() {
-            remember(&mut self.waits, wait);
+            self.waits.push_back(wait);
+            if self.waits.len() > REMEMBERED_ANSWERS {
+                self.waits.pop_front();
+            }
             // Lookups queue at the store one behind another, so each slow answer counts.
             self.last_slow =
                 self.last_slow.map(|it| if lookups > own_wait { sent.min(it) } else { it });
             self.passed = Some((self.passed.map_or(id, |(newest, _)| newest.max(id)), now));
         }
-        if now - self.last_refused > CALM {
-            self.ease_gap(EASE_GAP_WHEN_CALM);
-        }
         if swaps_are_limited {
             self.linger = None;
         } else if !is_late {
             self.late_in_a_row = 0;
-            self.ease_gap(EASE_GAP);
             let eased = self.linger.map(|linger| linger.mul_f64(EASE_LINGER));
             self.linger = eased.filter(|linger| *linger > LEAST_LINGER);
         } else if commits.is_some() && self.last_late <= sent {
@@ -264,40 +261,32 @@ impl Pace {
         }
     }
 
-    fn ease_gap(&mut self, factor: f64) {
-        self.gap = self.gap.map(|gap| gap.mul_f64(factor)).filter(|gap| *gap > FIRST_GAP / 2);
+    /// For any answer, before [`Self::answered`]. Its `queue` ends a turn after the newest request's.
+    pub(super) fn correct_gap(&mut self, now: Tick, id: RequestId, queue: Duration) {
+        let sent = self.unanswered.get(&id).filter(|it| it.number > self.gap_knows);
+        let Some((gap, sent)) = self.gap.zip(sent) else { return };
+        self.gap_knows = sent.number;
+        let turn = (now + queue - sent.at) / (self.requests_sent - sent.number + 1) as u32;
+        // Without a queue, the turns may be any amount closer.
+        let gap = if queue < LEAST_TELLING { turn.min(gap / 2) } else { turn.min(LONGEST_GAP) };
+        self.gap = (gap > FIRST_GAP / 2).then_some(gap);
     }
 
-    pub(super) fn refused(&mut self, id: RequestId) {
-        if self.unanswered.remove(&id).is_none() {
-            return;
-        }
+    pub(super) fn refused(&mut self, now: Tick, id: RequestId, queue: Duration) {
+        let Some(sent) = self.unanswered.remove(&id) else { return };
         self.requests_refused += 1;
         self.extra = 0;
-        self.last_refused = self.last_sent.unwrap_or_default();
-        self.turns.note_refusal(self.last_refused);
-        // Requests that left before the last back-off say nothing about the pace since.
-        if self.backed_off.is_some_and(|newest| id <= newest) {
+        self.turns.note_refusal(now);
+        if sent.number <= self.gap_knows {
             return;
         }
-        self.backed_off = self.unanswered.keys().copied().chain([id]).max();
-        // A catalog that refuses has a full queue, so its latest answers came at its own pace.
-        let spacings = self.answered_at.iter().tuple_windows().map(|(a, b)| *b - *a);
-        let served = spacings.tail(2).max().unwrap_or_default().min(LONGEST_LINGER);
+        self.gap_knows = self.requests_sent;
         // At first it may only have stood still, while requests left for turns that are as they were.
         if self.gap.is_some() {
             self.turns = Turns::default();
         }
-        let least = self.turn_spacing().unwrap_or(served.mul_f64(MARGIN));
-        let gap = self.gap.unwrap_or_default().mul_f64(BACK_OFF).max(least);
+        let gap = self.gap.unwrap_or_default().mul_f64(BACK_OFF).max(queue);
         self.gap = Some(gap.clamp(FIRST_GAP, LONGEST_GAP));
-    }
-}
-
-fn remember<T>(latest: &mut VecDeque<T>, value: T) {
-    latest.push_back(value);
-    if latest.len() > REMEMBERED_ANSWERS {
-        latest.pop_front();
     }
 }
 
@@ -317,31 +306,34 @@ mod tests {
     #[test]
     fn the_window_is_narrow_when_the_pace_after_a_refusal_ends() {
         let mut pace = Pace { extra: 30, ..Pace::default() };
-        let (_, id) = send(&mut pace);
-        pace.refused(id);
+        let (now, id) = send(&mut pace);
+        pace.refused(now, id, Duration::ZERO);
         while pace.gap.is_some() {
             let (now, id) = send(&mut pace);
             pace.resize(now, id, Duration::ZERO, LEAST_WINDOW);
+            pace.correct_gap(now, id, Duration::ZERO);
             pace.answered(now, id, Duration::ZERO, false);
         }
         assert_eq!(pace.full_batches_at_once(), LEAST_WINDOW);
     }
 
     #[test]
-    fn ten_minutes_without_a_refusal_end_the_slowest_pace_even_if_answers_are_late() {
+    fn the_slowest_pace_lasts_while_there_is_a_queue_and_then_ends_even_if_answers_are_late() {
         for wait in [Duration::ZERO, LATE_BY * 2] {
-            let mut pace = Pace { quickest: Some(Duration::ZERO), ..Pace::default() };
+            let mut pace = Pace::default();
             while pace.gap < Some(LONGEST_GAP) {
-                let (_, id) = send(&mut pace);
-                pace.refused(id);
-            }
-            let began = pace.not_before();
-            while pace.gap.is_some() && pace.not_before() < began + Duration::from_secs(600) {
                 let (now, id) = send(&mut pace);
-                pace.answered(now + wait, id, Duration::ZERO, false);
-                assert!(now - began > CALM / 2 || pace.gap > Some(LONGEST_GAP / 2));
+                pace.refused(now, id, Duration::ZERO);
             }
-            assert_eq!(pace.gap, None);
+            let mut gap_after = |answers, queue| {
+                for _ in 0..answers {
+                    let (now, id) = send(&mut pace);
+                    pace.correct_gap(now + wait, id, queue);
+                }
+                pace.gap
+            };
+            assert_eq!(gap_after(100, LONGEST_GAP - wait), Some(LONGEST_GAP));
+            assert_eq!(gap_after(4, Duration::ZERO), None);
         }
     }
 }

@@ -280,3 +280,26 @@ fn a_window_that_grew_under_no_limit_does_not_flood_the_catalog_of_a_later_run()
     assert_eq!(world.scheduler.pressure(world.clock()).requests_refused, 0);
     assert_eq!(world.status("limited").work.ever_unresolved, 0);
 }
+
+#[test]
+fn a_low_limit_is_used_in_full_after_a_refusal_and_forgotten_as_it_ends() {
+    for limit in [6, 15, 30, 45] {
+        let faults = Faults { requests_per_minute: Some(limit), seed: 1, ..Faults::STANDARD };
+        let mut world = many_commits(Faults::NONE, 10_000, 4000);
+        world.pass(1000);
+        world.set_faults(faults);
+        let pressure = |world: &World| world.scheduler.pressure(world.clock());
+        world.pass(20_000);
+        let before = pressure(&world);
+        assert!(before.requests_refused > 0, "{limit}: {before:?}");
+        world.pass(120_000);
+        let after = pressure(&world);
+        let sent = after.requests_sent - before.requests_sent;
+        assert!(sent + 2 >= 2 * u64::from(limit), "{sent} in two minutes of {limit}");
+        assert_eq!(after.requests_refused, before.requests_refused, "{limit}");
+
+        world.set_faults(Faults::NONE);
+        world.pass(60_000 / u64::from(limit) + 1000);
+        assert!(pressure(&world).backlog < 1000, "{limit}: {:?}", pressure(&world));
+    }
+}
