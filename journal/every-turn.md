@@ -79,6 +79,6 @@ That was not traced, and not measured again.
 
 ## Costs, and what is left
 
-A takeover asks about the whole backlog, and a cancel waits for it. Behind a choked catalog each may now take 30 s, for 10. A catalog that hangs leaves 4 s of commits unresolved.
+A takeover asks about the whole backlog, and a cancel waits for it. Behind a choked catalog each may now take 30 s, for 10. Both were mended later: [the takeover](bugs/takeover-asks-before-it-commits.md) and [the cancel](bugs/cancel-commits-its-backlog.md). A catalog that hangs leaves 4 s of commits unresolved.
 
 The allowance still goes unused from the submit until the shrink guard lets go, and for about three trips after that. Asks about lost replies take 2% of it. A small run's every step waits for a mark.

@@ -186,8 +186,8 @@ Then it was 7 to 8 GB/s, with two to six. So more inspections at once are the ne
 
 The same cluster reran the first 8,000 bundles. At second 17, the active scheduler, the active catalog and five workers were cut off for good. **All 96,000 bundles were right.**
 
-It took 56.9 s. There was no calm twin, but at the pace above it would take about 40 s. The new scheduler was active within 6 s, with 33,400 unresolved jobs. It settled those at 1,400 a second, though it sent six requests a second,
-so they were half full. That cost about 12 s, and 30 s was the longest that a bundle was unresolved.
+It took 56.9 s. There was no calm twin, but at the pace above it would take about 40 s. The new scheduler was active within 6 s, with 33,400 unresolved jobs. It settled those at 1,400 a second, though it sent six requests a second.
+That cost about 12 s, and 30 s was the longest that a bundle was unresolved. **Wrong guess:** that the requests were half full. They were full, but each job took [an ask and then a commit](bugs/takeover-asks-before-it-commits.md). That is mended, and has not run on real machines.
 
 ## The first run on 800 slots
 

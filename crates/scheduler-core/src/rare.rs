@@ -63,6 +63,7 @@ pub enum Rare {
     MissedByWorker,
     LookGivenUp,
     SealRecovered,
+    CommitWithheld,
     Unresolved,
     AskAnsweredOpen,
     CommitAnsweredOpen,

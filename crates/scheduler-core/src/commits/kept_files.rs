@@ -45,7 +45,6 @@ impl Scheduler {
     pub(super) fn await_reading(&mut self, job: &JobId) {
         let bundles = self.runs[&job.run].counts.total;
         if self.config.workers_look_after.is_some_and(|files| bundles > files)
-            && self.inspections.is_linked()
             && let Some((_, sealed)) = self.sealed_mut(job)
             && matches!(sealed.manifest, Manifest::Restore | Manifest::Unchanged(_))
             && sealed.manifest.digest().is_none_or(|it| it.rows > 0)

@@ -44,6 +44,13 @@ impl Lookahead {
         self.backlogs.entry(job.run.clone()).or_default().waiting.push_back(job);
     }
 
+    /// Of the jobs whose looks have not begun.
+    pub fn remove_waiting(&mut self, run: &RunId, mut leaves: impl FnMut(&JobId) -> bool) {
+        if let Some(backlog) = self.backlogs.get_mut(run) {
+            backlog.waiting.retain(|job| !leaves(job));
+        }
+    }
+
     pub fn note_sent(&mut self, now: Tick, commits: usize) {
         self.sent.push_back((now, commits));
     }

@@ -54,6 +54,15 @@ struct FirstFiles {
     is_given_up: bool,
 }
 
+impl Looks {
+    /// Of the jobs that wait for the verdict on their run's first files.
+    pub fn remove_waiting(&mut self, run: &RunId, mut leaves: impl FnMut(&JobId) -> bool) {
+        if let Some(first) = self.first_files.get_mut(run) {
+            first.waiting.retain(|job| !leaves(job));
+        }
+    }
+}
+
 /// None if the catalog is to look up all.
 fn first_files_of(run: &Run, config: &Config) -> Option<u64> {
     let most = if run.counts.total > LARGE_RUN { FIRST_FILES_OF_LARGE_RUN } else { u64::MAX };

@@ -12,6 +12,7 @@ mod pace;
 mod queue;
 mod settle;
 mod turns;
+mod withhold;
 
 use std::time::Duration;
 

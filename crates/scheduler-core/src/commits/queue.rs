@@ -1,7 +1,7 @@
 //! Owns every sealed job until its outcome is known.
 //!
 //! Each is in exactly one place: waiting for its manifest to be durable and for any look at its files, waiting to be committed,
-//! waiting to be asked about, or in one awaited request. A job that a late reply has settled
+//! waiting to be asked about, in one awaited request, or [withheld](super::withhold). A job that a late reply has settled
 //! meanwhile is dropped from its line when its turn comes.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -45,6 +45,7 @@ pub(crate) struct CommitQueue {
     /// The catalog has rejected a commit of each.
     rejected: BTreeSet<JobId>,
     awaited: BTreeMap<RequestId, Batch>,
+    withheld: BTreeMap<RunId, BTreeSet<JobId>>,
 }
 
 pub(super) struct Batch {
@@ -70,8 +71,10 @@ impl CommitQueue {
     /// Its manifest is durable.
     pub fn recorded(&mut self, job: JobId, line: Line) {
         self.recording.swap_remove(&job);
+        let is_withheld = self.withheld.get(&job.run).is_some_and(|it| it.contains(&job));
         match (self.looking.get_mut(&job), line) {
             (Some(waiting), _) => *waiting = Some(line),
+            (None, _) if is_withheld || !self.jobs.contains_key(&job) => {}
             (None, Line::Lane) => self.lane.push_back(job),
             (None, Line::OfItsRun) => self.commit_last(job),
         }
@@ -126,10 +129,35 @@ impl CommitQueue {
         self.seen.clear();
     }
 
-    /// For a job that an earlier scheduler sealed, and may have sent.
-    pub(super) fn recover(&mut self, job: JobId) {
-        self.jobs.insert(job.clone(), None);
-        self.ask(job);
+    /// For a job in no request. One that has been in any, or is from an earlier term, is unresolved.
+    pub(super) fn was_never_sent(&self, job: &JobId) -> bool {
+        self.jobs.get(job) == Some(&None)
+    }
+
+    /// Sets aside these jobs, which await looks that nobody will begin, and those of their run that were
+    /// never sent and await none. Returns them all.
+    pub(super) fn withhold(&mut self, run: &RunId, mut jobs: Vec<JobId>) -> &BTreeSet<JobId> {
+        let recording = self.recording.iter().filter(|it| it.run == *run);
+        jobs.extend(recording.filter(|it| !self.looking.contains_key(it)).cloned());
+        for job in self.unsent.remove(run).into_iter().flatten() {
+            if self.was_never_sent(&job) { jobs.push(job) } else { self.commit_last(job) }
+        }
+        for job in &jobs {
+            self.looking.remove(job);
+            self.seen.swap_remove(job);
+        }
+        let withheld = self.withheld.entry(run.clone()).or_default();
+        withheld.extend(jobs);
+        withheld
+    }
+
+    pub(super) fn withheld_of(&self, run: &RunId) -> u64 {
+        self.withheld.get(run).map_or(0, BTreeSet::len) as u64
+    }
+
+    /// The caller must put each back in a line, or settle it.
+    pub(super) fn take_withheld(&mut self, run: &RunId) -> BTreeSet<JobId> {
+        self.withheld.remove(run).unwrap_or_default()
     }
 
     /// Returns whether that is news.

@@ -41,10 +41,14 @@ impl Scheduler {
 
     /// Its manifest is durable.
     pub(crate) fn on_sealed(&mut self, job: JobId) {
-        let is_small = self.runs.get(&job.run).is_some_and(|run| run.is_small());
-        // A stream of small runs must not take all of a limit on swaps.
-        let has_lane = is_small && !self.catalog.quota.is_limited(self.now.tick);
-        self.catalog.queue.recorded(job, if has_lane { Line::Lane } else { Line::OfItsRun });
+        let line = if self.has_lane(&job.run) { Line::Lane } else { Line::OfItsRun };
+        self.catalog.queue.recorded(job, line);
+    }
+
+    /// A stream of small runs must not take all of a limit on swaps.
+    pub(super) fn has_lane(&self, run: &RunId) -> bool {
+        self.runs.get(run).is_some_and(|run| run.is_small())
+            && !self.catalog.quota.is_limited(self.now.tick)
     }
 
     /// Returns whether the job is still unsettled.
@@ -63,7 +67,8 @@ impl Scheduler {
         true
     }
 
-    /// The last scheduler may have sent any of these, or none.
+    /// The last scheduler may have sent any of these, or none. The catalog answers a commit that it knows
+    /// as it would an ask, so asking first would only cost all others a second place in a request.
     pub(crate) fn recover_sealed_jobs(&mut self, id: &RunId) {
         let sealed = self.runs[id]
             .jobs
@@ -72,8 +77,10 @@ impl Scheduler {
             .filter(|(_, job)| matches!(job.stage, Stage::Sealed(_)));
         for job in sealed.map(|(bundle, job)| job.id(id, *bundle)).collect_vec() {
             self.out.count(Rare::SealRecovered);
-            self.catalog.queue.recover(job.clone());
+            self.catalog.queue.seal(job.clone());
             self.mark_unresolved(&job);
+            self.look_ahead(&job);
+            self.on_sealed(job);
         }
     }
 

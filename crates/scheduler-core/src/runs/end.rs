@@ -1,6 +1,6 @@
 //! Cancelling, ending, resuming and closing.
 //!
-//! A run ends only when every sealed job has an outcome, and shows its end only when that is
+//! A run ends only when every job that may have been sent has an outcome, and shows its end only when that is
 //! durable. `closing` is durable before the close is sent, so no later scheduler can resume a run
 //! whose jobs the catalog is about to abandon.
 
@@ -49,6 +49,7 @@ impl Scheduler {
             self.out.write(run.header.record(Order::Cancel));
             if run.is_working() {
                 self.out.count(Rare::Cancelled);
+                self.withhold_commits(id);
                 self.stop(id, Stop::Cancelled);
             }
         } else if let Some(header) = self.ended.get_mut(id).filter(|header| !header.closing) {
@@ -83,6 +84,7 @@ impl Scheduler {
     }
 
     pub(crate) fn end_if_finished(&mut self, id: &RunId) {
+        self.unseal_withheld(id);
         self.ask_for_release(id);
         self.start_older_runs(id);
         self.begin_recheck(id);
@@ -164,6 +166,7 @@ impl Scheduler {
                 self.out.count(Rare::Resumed);
                 run.record.forget_failures();
                 self.queue_changed = true;
+                self.send_withheld(id);
                 self.start(id);
             }
             return self.out.when_durable(Then::Answer(call, id.clone()));

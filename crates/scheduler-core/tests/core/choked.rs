@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use rebundle_catalog_core::{Event, Peer};
 use rebundle_model::api::nodes::Faults;
+use rebundle_model::api::runs::RunState;
 use rebundle_scheduler_core::Rare;
 
 use crate::harness::Tail;
@@ -118,4 +119,76 @@ fn the_last_lookups_do_not_wait_for_a_slow_worker() {
         job.world.pass(100);
     }
     assert_eq!(job.world.count(Rare::LookGivenUp), 0);
+}
+
+#[test]
+fn a_backlog_that_is_taken_over_settles_at_the_catalogs_limit() {
+    let mut job = choked();
+    job.world.take_over(100);
+    job.world.step(rebundle_scheduler_core::Event::InspectionLinkOpened);
+    let backlog = job.world.scheduler.pressure(job.world.clock()).backlog;
+    let ms = job.world.until(|world| world.scheduler.pressure(world.clock()).unresolved < 3000);
+    let traffic = job.take_traffic();
+    let per_second = (backlog - 3000) * 1000 / ms;
+    assert!(
+        backlog > 25_000 && per_second > 2300,
+        "{per_second} a second of {backlog}: {traffic:?}"
+    );
+    assert!(traffic.asks == 0 && traffic.unseen < 1000, "{traffic:?}");
+}
+
+/// Returns how many bundles the runs had committed by then.
+fn cancel_all(job: &mut Reruns) -> u64 {
+    let committed = job.runs().map(|run| job.world.status(&run).counts.committed).sum();
+    job.runs().for_each(|run| _ = job.world.cancel(&run).unwrap());
+    committed
+}
+
+/// All twelve end with every bundle committed. Returns how many they had to compute again.
+fn resume_all(job: &mut Reruns) -> usize {
+    job.runs().for_each(|run| _ = job.world.resume(&run).unwrap());
+    job.runs().for_each(|run| _ = job.world.finish(&run));
+    assert!(job.runs().all(|run| job.world.status(&run).counts.committed == 8000));
+    job.world.leases.iter().map(|(_, task)| task.jobs.len()).sum::<usize>() - 12 * 8000
+}
+
+#[test]
+fn a_cancel_commits_no_backlog_and_a_resume_makes_it_again() {
+    let mut job = choked();
+    assert!(job.world.scheduler.pressure(job.world.clock()).backlog > 25_000);
+    let before = cancel_all(&mut job);
+    job.world.pass(2000);
+    assert!(job.has_ended());
+    let mut committed = 0;
+    for (table, run) in job.runs().enumerate() {
+        let status = job.world.status(&run);
+        assert_eq!(status.state, RunState::Cancelled);
+        assert_eq!(status.counts.committed + status.counts.pending, 8000);
+        assert_eq!(
+            status.counts.committed,
+            job.world.partitions(&format!("t{table}")).len() as u64
+        );
+        committed += status.counts.committed;
+    }
+    assert!(committed - before < 4000, "{committed} after {before}");
+    assert_eq!(job.world.scheduler.pressure(job.world.clock()).backlog, 0);
+    job.world.take_over(0);
+    resume_all(&mut job);
+}
+
+#[test]
+fn a_resume_or_a_takeover_before_a_cancelled_run_has_ended_keeps_its_backlog() {
+    for takes_over in [false, true] {
+        let mut job = choked();
+        job.world.hold_up_catalog_writes(3000);
+        job.world.pass(2500);
+        cancel_all(&mut job);
+        assert!(job.world.count(Rare::CommitWithheld) > 25_000);
+        if takes_over {
+            job.world.take_over(0);
+            job.world.pass(4000);
+        }
+        let again = resume_all(&mut job);
+        assert!(again < 2000, "{again}");
+    }
 }

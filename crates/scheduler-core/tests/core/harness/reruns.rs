@@ -75,7 +75,7 @@ impl Reruns {
         self.traffic.take()
     }
 
-    fn runs(&self) -> impl Iterator<Item = String> + use<> {
+    pub fn runs(&self) -> impl Iterator<Item = String> + use<> {
         let round = self.round;
         (0..TABLES).map(move |table| format!("r{round}_{table}"))
     }
