@@ -22,12 +22,13 @@ pub use commands::commit::read_ahead;
 pub use commands::config::Config;
 pub use commands::requests::{Answer, Command, Edit};
 pub use commands::reservations::newest as newest_seq;
-pub use commands::tables::{PagedImport, left_by, refuse_if_written};
+pub use commands::tables::{PagedImport, left_by, refuse_if_written_by_users};
 pub use commands::undo::{Unchecked, unchecked as unchecked_by_undo};
 pub use commands::{
     applies, backup_eras, block_hashes, censuses, checksums, collect, faults, hash_keys,
     late_counts, restore, stages, unforked,
 };
+pub use guards::revisions::past_refreshes;
 pub use guards::staged::{Lookup, Sighting};
 pub use guards::{chains, checks, columns, erasure, redo};
 pub use lineage::{coverage, ends, inputs};

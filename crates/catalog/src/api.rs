@@ -157,24 +157,15 @@ pub async fn answer<T: Send + 'static>(
     Ok(Json(shared.read(question).await?))
 }
 
-async fn change(
+pub async fn change(
     shared: &Shared,
-    bearer: Bearer,
-    edit: Edit,
-    revision: Revision,
-) -> ApiResult<TableSummary> {
-    change_at(shared, bearer, edit, revision.require(&Collection::Tables.source())?).await
-}
-
-async fn change_at(
-    shared: &Shared,
-    bearer: Bearer,
+    bearer: &Bearer,
     edit: Edit,
     seen: u64,
-) -> ApiResult<TableSummary> {
+) -> Result<TableSummary> {
     bearer.caller().await?;
     match shared.inbox.command(Command::Edit(edit, seen)).await? {
-        Answer::Table(summary) => Ok(Json(summary)),
+        Answer::Table(summary) => Ok(summary),
         other => unreachable!("a change to a table was answered with {other:?}"),
     }
 }
@@ -365,11 +356,11 @@ async fn import(
     if let Edit::Import { import, .. } = &mut edit {
         import.request = Some(request);
     }
-    let table = change_at(&shared, bearer, edit, seen).await?;
+    let table = change(&shared, &bearer, edit, seen).await?;
     tokio::join!(pages.delete(&shared.bucket), ledger.delete(&shared.bucket));
     // So that the next append finds its outlines.
     tokio::spawn(async move { tip::of(&shared, &name).await.map(drop) });
-    Ok(table)
+    Ok(Json(table))
 }
 
 fn fingerprint(request: &impl serde::Serialize) -> u128 {
@@ -407,15 +398,14 @@ async fn publish(
     bearer: Bearer,
     Path(table): Path<TableName>,
     revision: Revision,
-    Json(Publish { name, allow_shrink, allow_other_chain }): Json<Publish>,
+    Json(request): Json<Publish>,
 ) -> ApiResult<TableSummary> {
     caller.require_write(&table)?;
-    caller.require_write(&name)?;
-    // A run that changes the table after this look also makes the revision too old.
-    let allowed = (allow_shrink, allow_other_chain);
-    crate::publish::refuse_to_replace(&shared, &caller.name(), [&table, &name], allowed).await?;
-    crate::publish::checks::refuse_to_publish(&shared, caller.name(), &table, &name).await?;
-    change(&shared, bearer, Edit::Publish { table, name, allow_shrink }, revision).await
+    caller.require_write(&request.name)?;
+    let seen = revision.require(&Collection::Tables.source())?;
+    let publish =
+        crate::publish::rounds::publish(&shared, (&caller, &bearer), table, request, seen);
+    Ok(Json(publish.await?))
 }
 
 /// Drop a table
@@ -430,7 +420,8 @@ async fn drop_table(
     revision: Revision,
 ) -> ApiResult<TableSummary> {
     caller.require_write(&name)?;
-    change(&shared, bearer, Edit::Drop(name), revision).await
+    let seen = revision.require(&Collection::Tables.source())?;
+    Ok(Json(change(&shared, &bearer, Edit::Drop(name), seen).await?))
 }
 
 /// Get signed URLs for uploading files to import

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use moka::future::Cache;
 use rebundle_catalog_core::erasure::Comparison;
 use rebundle_catalog_core::{Lookup, Result, Sighting};
-use rebundle_model::inspection::{CompareRows, Sides};
+use rebundle_model::inspection::{CompareRows, Difference, Sides};
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::{RunId, TableName};
 
@@ -26,18 +26,23 @@ const KEPT_FOR: Duration = Duration::from_mins(10);
 /// So many of a publish are compared before a refusal can end the work.
 const BUNDLES_AT_ONCE: usize = 2048;
 
+/// What a publish has found so far, by [`Sides::key`].
+pub type Compared = HashMap<String, Difference>;
+
 /// Refuses to publish a `new` table that lacks rows of the old one.
 pub async fn refuse_losses(
     shared: &Shared,
     asker: Asker,
-    [new, _]: [&TableName; 2],
+    new: &TableName,
     comparisons: &[Comparison],
+    found: &mut Compared,
 ) -> Result<()> {
     for comparisons in comparisons.chunks(BUNDLES_AT_ONCE) {
-        let sides = comparisons.iter().map(|it| Sides::clone(&it.sides)).collect();
+        let sides = comparisons.iter().filter(|it| !found.contains_key(&it.sides.key));
+        let sides = sides.map(|it| Sides::clone(&it.sides)).collect();
         let question = |bundles| CompareRows { bundles, patience: None };
-        let found =
-            shared.inspector.ask_in_batches(asker.clone(), sides, Sides::bytes, question).await?;
+        let asked = shared.inspector.ask_in_batches(asker.clone(), sides, Sides::bytes, question);
+        found.extend(asked.await?);
         let refusal =
             comparisons.iter().find_map(|it| it.publish_refusal(new, &found[&it.sides.key]));
         refusal.map_or(Ok(()), Err)?;

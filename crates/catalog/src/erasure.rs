@@ -3,14 +3,15 @@
 use axum::extract::State;
 use rebundle_catalog_core::erasure::{self, Findings};
 use rebundle_catalog_core::{Records, Result, read};
-use rebundle_model::TableName;
 use rebundle_model::census::{Forecast, ForecastQuestion};
 use rebundle_model::chains::ChainChanges;
 use rebundle_model::inspection_link::Asker;
+use rebundle_model::{TableName, UserName};
 use rebundle_node::http::{Json, Path};
 use rebundle_node::{ApiResult, Caller};
 
-use crate::{Shared, chains, comparisons, stored, upgrade};
+use crate::comparisons::Compared;
+use crate::{Shared, chains, comparisons, listings, stored, upgrade};
 
 /// Where a run could erase its target's rows. Each commit is checked again.
 pub async fn of_submit(
@@ -29,11 +30,12 @@ pub async fn of_submit(
 /// Passes whatever the edit itself will refuse for its names.
 pub async fn refuse_to_publish(
     shared: &Shared,
-    asker: Asker,
-    table: &TableName,
-    name: &TableName,
+    user: &UserName,
+    [table, name]: [&TableName; 2],
     changes: ChainChanges,
+    compared: &mut Compared,
 ) -> Result<()> {
+    let _credit = listings::credit_for_files(shared, user, table).await?;
     let names = [table.clone(), name.clone()];
     let find = move |records: &dyn Records| {
         let [new, old] = names.each_ref().map(|it| chains::target(records, it));
@@ -41,5 +43,6 @@ pub async fn refuse_to_publish(
         both.map(|(new, old)| erasure::of_publish(records, &new, &old, &changes)).transpose()
     };
     let found = stored::read(&shared.state, find).await?.unwrap_or_default();
-    comparisons::refuse_losses(shared, asker, [table, name], &found.comparisons).await
+    let asker = Asker::User(user.clone());
+    comparisons::refuse_losses(shared, asker, table, &found.comparisons, compared).await
 }

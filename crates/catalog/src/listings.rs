@@ -21,7 +21,7 @@ pub fn cost(table: &Table) -> u64 {
 }
 
 /// That of so many of its bundles.
-fn cost_of(table: &Table, bundles: u64) -> u64 {
+pub fn cost_of(table: &Table, bundles: u64) -> u64 {
     cost(table).min(cost(table).div_ceil(table.totals.bundles.max(1)).saturating_mul(bundles))
 }
 

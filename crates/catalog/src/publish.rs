@@ -1,20 +1,28 @@
 //! Keeps a table with a lost or damaged file from being published, or restored over another.
 
 pub mod checks;
+pub mod rounds;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::records::Table;
-use rebundle_catalog_core::{Result, Sighting, read, refuse_if_written, restore};
+use rebundle_catalog_core::{
+    Result, Sighting, read, refuse_if_written_by_users, restore, summaries,
+};
+use rebundle_model::chains::ChainChanges;
 use rebundle_model::inspection::{CheckFiles, Condition};
 use rebundle_model::inspection_link::Asker;
 use rebundle_model::job::DataFile;
-use rebundle_model::{Problem, ProblemKind, TableName, UserName};
+use rebundle_model::table::TableVersion;
+use rebundle_model::{BundleId, BundleSet, Problem, ProblemKind, TableName, UserName};
 
+use crate::comparisons::Compared;
 use crate::file_checks::{LOOKUPS_AT_ONCE, has_etag};
 use crate::{Shared, bucket, chains, erasure, listings, upgrade};
 
 /// One failure among a table's many files does not end the check.
 const TRIES: usize = 3;
+/// Their files are checked together, and meanwhile hold a part of the budget that submits need too.
+const BUNDLES_AT_ONCE: usize = 8192;
 
 /// The table to publish and the one that it would replace, if both exist.
 pub async fn both_tables(
@@ -30,45 +38,67 @@ pub async fn both_tables(
 pub async fn refuse_to_replace(
     shared: &Shared,
     user: &UserName,
-    [table, name]: [&TableName; 2],
+    names: [&TableName; 2],
     (allow_shrink, allow_other_chain): (bool, bool),
 ) -> Result<()> {
-    upgrade::wait_for_name(shared, table).await?;
-    upgrade::wait_for_name(shared, name).await?;
-    let changes = chains::refuse_to_publish(shared, table, name, allow_other_chain).await?;
-    let _credit = listings::credit_for_files(shared, user, table).await?;
-    refuse_if_damaged(shared, Asker::User(user.clone()), table, name).await?;
+    let changes = refuse_other_chain(shared, names, allow_other_chain).await?;
+    refuse_if_damaged(shared, user, names, TableVersion::default()).await?;
     if !allow_shrink {
-        erasure::refuse_to_publish(shared, Asker::User(user.clone()), table, name, changes).await?;
+        erasure::refuse_to_publish(shared, user, names, changes, &mut Compared::new()).await?;
     }
     Ok(())
 }
 
-/// Looks each file up. If a table would give way to this one, workers read them too.
+async fn refuse_other_chain(
+    shared: &Shared,
+    [table, name]: [&TableName; 2],
+    allow_other_chain: bool,
+) -> Result<ChainChanges> {
+    upgrade::wait_for_name(shared, table).await?;
+    upgrade::wait_for_name(shared, name).await?;
+    chains::refuse_to_publish(shared, table, name, allow_other_chain).await
+}
+
+/// Looks up each file that the `table` has gained `since` a version, and gives their bundles. If another
+/// table would give way to this one, workers read them too.
 async fn refuse_if_damaged(
     shared: &Shared,
-    asker: Asker,
-    table: &TableName,
-    name: &TableName,
-) -> Result<()> {
-    // Such a refusal does not wait for a worker.
-    if let Some((new, old)) = both_tables(shared, table, name).await? {
-        shared
-            .read(move |records| {
-                [new, old].iter().try_for_each(|it| refuse_if_written(records, it))
-            })
-            .await?;
-    }
+    user: &UserName,
+    [table, name]: [&TableName; 2],
+    since: TableVersion,
+) -> Result<BundleSet> {
     let (subject, name) = (table.clone(), name.clone());
     let found = shared.read(move |records| {
         // Without one, the edit is refused, and says why.
-        let held = chains::target(records, &subject)?
-            .map(|it| read::partitions_with_files(records, &it, it.version, read::EVERY_BUNDLE));
-        Ok((held.transpose()?.unwrap_or_default(), read::find_table(records, &name)?.is_some()))
+        let Some(new) = chains::target(records, &subject)? else { return Ok(None) };
+        let old = read::find_table(records, &name)?;
+        // Such a refusal does not wait for a worker.
+        for it in old.iter().flat_map(|old| [&new, old]) {
+            refuse_if_written_by_users(records, it)?;
+        }
+        let gained = summaries::current(records, &new)?.into_iter().filter(|it| it.version > since);
+        Ok(Some((BundleSet::covering(gained.map(|it| it.blocks)), new, old.is_some())))
     });
-    let (held, is_read) = found.await?;
-    let files = held.into_iter().filter_map(|it| it.content).flat_map(|it| it.files).collect();
-    check(shared, asker, table, files, is_read).await
+    let Some((mut left, new, is_read)) = found.await? else { return Ok(BundleSet::default()) };
+    let mut gained = Vec::new();
+    while let Some(page) = Some(left.take_first(BUNDLES_AT_ONCE)).filter(|it| !it.is_empty()) {
+        let cost = listings::cost_of(&new, page.len());
+        let _credit = shared.node.answers().credit(user, cost).await?;
+        let (id, first, last) = (new.id, page.iter().next(), page.iter().next_back());
+        let bundles = first.zip(last).map(|(first, last)| first..BundleId(last.0 + 1));
+        let held =
+            shared.read(move |records| match read::table_with_id(records, id)?.zip(bundles) {
+                Some((it, bundles)) => {
+                    read::partitions_with_files(records, &it, it.version, bundles)
+                }
+                None => Ok(Vec::new()),
+            });
+        let held = Vec::from_iter(held.await?.into_iter().filter(|it| it.version > since));
+        gained.extend(held.iter().map(|it| it.job.bundle));
+        let files = held.into_iter().filter_map(|it| it.content).flat_map(|it| it.files).collect();
+        check(shared, Asker::User(user.clone()), table, files, is_read).await?;
+    }
+    Ok(gained.into_iter().collect())
 }
 
 /// For the restore of a publish. One that replaces no table is let through, since only a table with a

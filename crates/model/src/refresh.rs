@@ -166,6 +166,8 @@ pub struct RefreshPlan {
     pub left_out: Vec<TableName>,
     /// Those of the runs at work that the catalog does not know yet.
     pub unopened: BTreeSet<RunId>,
+    /// The tables that a publish is about to swap. No run is started in them.
+    pub held: BTreeSet<TableName>,
 }
 
 impl RefreshPlan {

@@ -422,6 +422,7 @@ impl Refreshes {
                 // Two switches that each read what the other holds would wait for ever.
                 let mut awaited = self.submitter.awaited_tables();
                 awaited.retain(|_| refresh.stage().is_none());
+                awaited.extend(plan.iter().flat_map(|it| it.held.clone()));
                 // The next plan may go beside what this one could not take into account.
                 let mut is_lasting = writers.keys().all(|it| !unseen.contains(it))
                     && awaited.iter().all(|it| !covered.contains(it));

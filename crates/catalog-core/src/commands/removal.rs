@@ -36,7 +36,7 @@ pub fn remove(txn: &mut Txn, Removal { name, tables, turn, bundles }: &Removal) 
     for replaced in take(txn, &mut table, bundles)? {
         remake::note_removal(txn, &history, &replaced)?;
     }
-    revisions::raise(txn, keys::name_revision(name))?;
+    revisions::raise_name(txn, name, true)?;
     txn.make_due(&mut table);
     txn.put(keys::table(table.id), &table);
     Ok(())

@@ -324,7 +324,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
         undoing,
         orphaned,
     };
-    revisions::raise(txn, keys::name_revision(&table.name))?;
+    revisions::raise_name(txn, &table.name, request.remaking().is_some())?;
     txn.put(keys::table(table.id), &table);
     // Not sooner, since the steps above look up other tables by their names.
     if is_new {
@@ -477,7 +477,7 @@ pub fn finish(
 ) -> Result<()> {
     // The run may have been resumed since an edit was sent, which the catalog is not told.
     if table.retired.is_none() && run.repairs.is_none() {
-        revisions::raise(txn, keys::name_revision(&table.name))?;
+        revisions::raise_name(txn, &table.name, run.remakes.is_some())?;
     }
     let version = table.version;
     if progress.settled == run.bundles.len()

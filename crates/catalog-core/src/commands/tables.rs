@@ -325,6 +325,15 @@ pub fn refuse_if_written(txn: &dyn Records, table: &Table) -> Result<()> {
     refuse_if_any(&writers, ["has", "have"], &format!("not finished writing `{}`", table.name))
 }
 
+/// Likewise, but for the runs of refreshes, which end by themselves. It says whether there are any of those.
+pub fn refuse_if_written_by_users(txn: &dyn Records, table: &Table) -> Result<bool> {
+    let written = crate::unless_unreadable(refuse_if_written(txn, table))?;
+    if written.is_err() && !is_written_by_users(txn, table)? {
+        return Ok(true);
+    }
+    written.map(|()| false)
+}
+
 pub(crate) fn refuse_while_undone(txn: &dyn Records, table: &Table) -> Result<()> {
     let undoes = |run: &Run| run.opened.table == table.id && run.rolls_back.is_some();
     let what = format!("not finished undoing rows of `{}`", table.name);

@@ -31,7 +31,8 @@ use crate::state::provenance::{Holes, Provenance};
 use crate::state::pruned::Pruned;
 use crate::state::records::{
     Area, Decision, FaultsRecord, FinishedRun, Held, Inherited, Jobs, LoggedEdit, Offer, Progress,
-    Refusal, Reservation, Reserved, Run, Step, Sweep, Table, TableEras, UnorderedRun, Upload, Use,
+    RefreshedRevisions, Refusal, Reservation, Reserved, Run, Step, Sweep, Table, TableEras,
+    UnorderedRun, Upload, Use,
 };
 use crate::state::remakes::{LastRemakes, Remake};
 use crate::state::retractions::Retractions;
@@ -118,6 +119,11 @@ pub fn faults_revision() -> Key<u64> {
 
 pub fn name_revision(name: &TableName) -> Key<u64> {
     key(format!("name-revision/{name}"))
+}
+
+/// Without it, or once the name's revision has passed it, the last change was a user's.
+pub fn refreshed_revisions(name: &TableName) -> Key<RefreshedRevisions> {
+    key(format!("refreshed-revisions/{name}"))
 }
 
 /// The last number that had been given out when a name was last dropped, published or restored, or

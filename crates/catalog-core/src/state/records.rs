@@ -39,7 +39,7 @@ use crate::state::writers::{Application, Writer};
 pub(crate) use bundles::files_of;
 pub use bundles::{Content, Held, Step, StepKind};
 pub use collection::{Area, Offer, Sweep, Upload};
-pub use edits::{EditKind, FaultsRecord, LoggedEdit};
+pub use edits::{EditKind, FaultsRecord, LoggedEdit, RefreshedRevisions};
 pub use inherited::{Dependence, Inherited};
 pub(crate) use jobs::Standing;
 pub use jobs::{Job, Jobs, Replacement};
@@ -84,6 +84,7 @@ stored_records![
     Provenance,
     Pruned,
     RangeSummary,
+    RefreshedRevisions,
     Refusal,
     Remake,
     Replacers,

@@ -57,7 +57,8 @@ pub async fn plan(
     Json(question): Json<PlanQuestion>,
 ) -> ApiResult<RefreshPlan> {
     caller.require_scheduler()?;
-    Ok(Json(shared.read(move |records| refresh::plan(records, &question)).await?))
+    let plan = shared.read(move |records| refresh::plan(records, &question)).await?;
+    Ok(Json(RefreshPlan { held: shared.holds.names(), ..plan }))
 }
 
 pub async fn survey(

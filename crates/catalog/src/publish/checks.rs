@@ -12,17 +12,18 @@ use rebundle_model::job::DataFile;
 use rebundle_model::schema::Columns;
 use rebundle_model::table::{SourceFile, TablePin};
 use rebundle_model::worker_link::Failure;
-use rebundle_model::{BundleId, Problem, ProblemKind, RunSeq, TableName, UserName};
+use rebundle_model::{BundleId, BundleSet, Problem, ProblemKind, RunSeq, TableName, UserName};
 use rebundle_node::http::Json;
 use rebundle_node::{ApiResult, Caller, now};
 
 use crate::{Shared, hash_keys, publish};
 
+/// With `only`, the other bundles have passed already.
 pub async fn refuse_to_publish(
     shared: &Shared,
     user: UserName,
-    table: &TableName,
-    name: &TableName,
+    [table, name]: [&TableName; 2],
+    only: Option<&BundleSet>,
 ) -> Result<()> {
     let Some((new, old)) = publish::both_tables(shared, table, name).await? else { return Ok(()) };
     let gains_blocks = old.pin().is_lookup();
@@ -47,6 +48,8 @@ pub async fn refuse_to_publish(
     };
     let groups = listing.files.into_iter().into_group_map_by(group);
     let groups = groups.into_iter().sorted_by_key(|it| it.0).map(|it| it.1);
+    let is_due = |it: &SourceFile| only.is_none_or(|only| only.overlaps(it.blocks));
+    let groups = groups.filter(|files| files.iter().any(is_due));
     // Even a table without rows must have the columns that the checks name.
     let groups = groups.pad_using(1, |_| Vec::new()).collect();
 

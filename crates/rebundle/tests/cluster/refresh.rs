@@ -8,6 +8,7 @@ mod likeness;
 mod moved;
 mod order;
 mod pruning;
+mod publishing;
 mod replays;
 mod sources;
 mod sparing;

@@ -46,12 +46,7 @@ pub fn at_rest(
             .hint("nothing was switched; repeat this if you still want it"));
         }
         for it in found.iter().chain(&load::find_table(records, &staged)?) {
-            let written = tables::refuse_if_written(records, it);
-            if tables::is_written_by_users(records, it)? {
-                written?;
-            } else {
-                is_at_rest &= crate::unless_unreadable(written)?.is_ok();
-            }
+            is_at_rest &= !tables::refuse_if_written_by_users(records, it)?;
         }
         versions.extend(found.map(|it| (it.id, it.version)));
     }

@@ -39,6 +39,13 @@ pub enum EditKind {
     },
 }
 
+/// Only refreshes have raised a name's revision from `after` to `until`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RefreshedRevisions {
+    pub(crate) after: u64,
+    pub(crate) until: u64,
+}
+
 /// Only a catalog that was started for testing stores these, so they follow the API's type.
 #[derive(serde::Serialize, serde::Deserialize, utoipa::ToSchema)]
 pub struct FaultsRecord(pub Faults);

@@ -83,7 +83,7 @@ fn plan_over(records: &dyn Records, graph: Graph, question: &PlanQuestion) -> Re
         .any(|it| assessor.imports[&it.id].version < it.version);
     let imports = assessor.imports.into_values().collect();
     let Graph { left_out, unopened, .. } = graph;
-    Ok(RefreshPlan { imports, after, is_behind, tables, left_out, unopened })
+    Ok(RefreshPlan { imports, after, is_behind, tables, left_out, unopened, held: BTreeSet::new() })
 }
 
 /// With all that a stale input might change. In block order.
