@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicUsize;
 
 use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::{Stream, StreamExt};
-use object_store::client::{HttpClient, HttpError, HttpErrorKind, HttpRequestBody};
+use object_store::client::{HttpClient, HttpError, HttpErrorKind, HttpRequestBody, HttpResponse};
 use rebundle_model::Problem;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
@@ -14,6 +14,10 @@ use url::Url;
 use crate::balance::count_addresses;
 use crate::sender::Streamed;
 use crate::{RETRY, client_options, parse_endpoint, transport};
+
+/// An extension for a read whose answer is passed on as it is, to a reader that may not resume it.
+#[derive(Clone, Copy)]
+pub(crate) struct Relayed;
 
 pub struct Presigned {
     endpoint: Url,
@@ -71,10 +75,26 @@ impl Presigned {
         self.send(request).await
     }
 
-    async fn send(&self, request: http::request::Builder) -> Result<Answer, HttpError> {
+    /// A read whose signature is in its `headers`. It gets copies if it is late, and is not repeated.
+    pub async fn relay(
+        &self,
+        method: http::Method,
+        url: &Url,
+        headers: http::HeaderMap,
+    ) -> Result<HttpResponse, HttpError> {
+        let mut request = http::Request::builder().method(method).uri(url.as_str());
+        request.headers_mut().into_iter().for_each(|all| all.clone_from(&headers));
+        self.execute(request.extension(Relayed)).await
+    }
+
+    async fn execute(&self, request: http::request::Builder) -> Result<HttpResponse, HttpError> {
         let request = request.body(HttpRequestBody::empty());
         let request = request.map_err(|it| HttpError::new(HttpErrorKind::InvalidRequest, it))?;
-        let (head, body) = self.http.execute(request).await?.into_parts();
+        self.http.execute(request).await
+    }
+
+    async fn send(&self, request: http::request::Builder) -> Result<Answer, HttpError> {
+        let (head, body) = self.execute(request).await?.into_parts();
         let etag = head.headers.get("etag").and_then(|it| it.to_str().ok()).map(str::to_owned);
         let has_news = etag.is_none() || !head.status.is_success();
         let body = if has_news { body.bytes().await? } else { Default::default() };

@@ -29,6 +29,7 @@ use crate::create::Raced;
 use crate::delays::Stopwatch;
 use crate::error::{ErrorKind, is_definite, is_spoiled_in_transit};
 use crate::hedge::{Hedging, Rescue};
+use crate::presigned::Relayed;
 use crate::progress::{SILENCE, Uploads};
 use crate::read::Resumed;
 use crate::sender::{Streamed, body_bytes};
@@ -147,7 +148,8 @@ impl HttpService for Transport {
         let server = reply.headers().get("server");
         let is_known = server.is_some_and(|it| REPLACING_PARTS_WHOLE.iter().any(|name| it == name));
         self.replaces_parts_whole.store(is_known, Relaxed);
-        if request.method() == "GET" && reply.headers().contains_key("etag") {
+        let is_relayed = request.extensions().get::<Relayed>().is_some();
+        if request.method() == "GET" && reply.headers().contains_key("etag") && !is_relayed {
             crate::etags::mark(&mut reply);
             let length = reply.headers().get("content-length");
             let length = length.and_then(|it| it.to_str().ok()?.parse::<u64>().ok());

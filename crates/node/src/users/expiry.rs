@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use axum::http::Method;
 use axum::http::header::DATE;
 use parking_lot::Mutex;
-use rebundle_s3::{Place, WITNESS};
+use rebundle_s3::{Place, Presigned, WITNESS};
 use tokio::time::timeout;
 
 use super::directory::FRESH_FOR;
@@ -29,12 +29,7 @@ pub struct StoreClocks(Mutex<HashMap<String, (Instant, SystemTime)>>);
 impl StoreClocks {
     /// The life to sign an address with, for a request that came at `asked`. It counts from this
     /// machine's time, so there is none if that is too far ahead of the store's.
-    pub async fn life(
-        &self,
-        place: &Place,
-        http: &reqwest::Client,
-        asked: Instant,
-    ) -> Option<Duration> {
+    pub async fn life(&self, place: &Place, http: &Presigned, asked: Instant) -> Option<Duration> {
         let known = self.0.lock().get(place.endpoint.as_str()).copied();
         let (at, time) = match known.filter(|(at, _)| at.elapsed() < READ_EVERY) {
             Some(reading) => reading,
@@ -45,9 +40,9 @@ impl StoreClocks {
     }
 
     /// Any answer has the time, also a refusal.
-    async fn read(&self, place: &Place, http: &reqwest::Client) -> Option<(Instant, SystemTime)> {
+    async fn read(&self, place: &Place, http: &Presigned) -> Option<(Instant, SystemTime)> {
         let (url, signed) = place.request(&Method::HEAD, &format!("/{WITNESS}")).await.ok()?;
-        let answer = timeout(PATIENCE, http.head(url).headers(signed).send()).await.ok()?.ok()?;
+        let answer = timeout(PATIENCE, http.relay(Method::HEAD, &url, signed)).await.ok()?.ok()?;
         let date = answer.headers().get(DATE)?.to_str().ok()?;
         let reading = (Instant::now(), chrono::DateTime::parse_from_rfc2822(date).ok()?.into());
         self.0.lock().insert(place.endpoint.to_string(), reading);

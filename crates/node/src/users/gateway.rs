@@ -21,13 +21,14 @@ use futures::TryStreamExt;
 use lru::LruCache;
 use object_store::GetOptions;
 use object_store::aws::AmazonS3;
+use object_store::client::HttpResponse;
 use object_store::path::Path;
 use object_store::signer::Signer;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use rebundle_model::connection::StoreAccess;
 use rebundle_model::{Problem, UserName};
-use rebundle_s3::{ACCEPTS_SIGNED_URL, Place, READ_CONDITIONS};
+use rebundle_s3::{ACCEPTS_SIGNED_URL, Place, Presigned, READ_CONDITIONS};
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::route::S3Route;
@@ -44,7 +45,7 @@ use crate::{FairSemaphore, Node};
 /// Answers that are on their way, and one analyst's share. Each buffers under 1 MiB.
 const READS_AT_ONCE: (u32, u32) = (1024, 256);
 const KEPT_SIGNERS: NonZeroUsize = NonZeroUsize::new(64).unwrap();
-/// For a turn, and then for the store to begin its answer.
+/// For a turn.
 const PATIENCE: Duration = Duration::from_secs(30);
 /// Of an address that ends with its analyst's keys. It allows for the store's clock.
 const OWN_URL_LIFE: Duration = Duration::from_mins(2);
@@ -61,7 +62,7 @@ pub(crate) struct Gateway {
     store_knows_analysts: bool,
     clocks: StoreClocks,
     /// By bucket. The data bucket's serves any that is not listed.
-    http: HashMap<String, reqwest::Client>,
+    http: HashMap<String, Presigned>,
     reads: FairSemaphore,
     relayed_bytes: Counter,
 }
@@ -76,12 +77,7 @@ impl Gateway {
         signatures.set_auth(AnalystKeys(node.directory().clone()));
         signatures.set_route(AnalystKeys(node.directory().clone()));
         let client_for = |bucket: &String| {
-            let (endpoint, authority) =
-                (Place::of(&store, bucket)?.endpoint, rebundle_s3::trusted());
-            Ok((
-                bucket.clone(),
-                rebundle_client::http_client(endpoint.as_str(), authority.as_deref())?,
-            ))
+            Ok((bucket.clone(), Presigned::new(Place::of(&store, bucket)?.endpoint.as_str())?))
         };
         let buckets = store.source_buckets.keys().chain([&store.bucket]);
         let relayed_bytes = Counter::default();
@@ -151,7 +147,7 @@ impl Gateway {
         headers.remove(CONNECTION);
         headers.remove(TRANSFER_ENCODING);
         let relayed = self.relayed_bytes.clone();
-        let body = answer.bytes_stream().inspect_ok(move |piece| {
+        let body = answer.into_body().bytes_stream().inspect_ok(move |piece| {
             relayed.inc_by(piece.len() as u64);
             let _held_to_the_end = &turn;
         });
@@ -191,18 +187,14 @@ impl Gateway {
         Some(signer.signed_url(Method::GET, &path, life).await.ok()?.into())
     }
 
-    fn http_for(&self, bucket: &str) -> &reqwest::Client {
+    fn http_for(&self, bucket: &str) -> &Presigned {
         self.http.get(bucket).unwrap_or(&self.http[&self.store.bucket])
     }
 
     /// Other engines believe one 404, which a store can give for a while after a restart.
-    async fn ask_until_sure(
-        &self,
-        place: &Place,
-        head: &Parts,
-    ) -> anyhow::Result<reqwest::Response> {
+    async fn ask_until_sure(&self, place: &Place, head: &Parts) -> anyhow::Result<HttpResponse> {
         let answer = self.ask_store(place, head).await?;
-        let is_denial = |answer: &reqwest::Response| answer.status() == StatusCode::NOT_FOUND;
+        let is_denial = |answer: &HttpResponse| answer.status() == StatusCode::NOT_FOUND;
         let key = head.uri.path().strip_prefix(&format!("/{}/", self.store.bucket));
         let denied = key.filter(|_| is_denial(&answer)).map(Path::from_url_path);
         let Some(Ok(path)) = denied else { return Ok(answer) };
@@ -215,14 +207,11 @@ impl Gateway {
         Ok(answer)
     }
 
-    async fn ask_store(&self, place: &Place, head: &Parts) -> anyhow::Result<reqwest::Response> {
+    async fn ask_store(&self, place: &Place, head: &Parts) -> anyhow::Result<HttpResponse> {
         let (bucket, rest) = bucket_and_rest(head);
-        let (url, signed) = place.request(&head.method, rest).await?;
-        let conditions = READ_CONDITIONS.map(HeaderName::from_static);
-        let request = (self.http_for(bucket).request(head.method.clone(), url))
-            .headers(signed)
-            .headers(only(&head.headers, &conditions));
-        Ok(tokio::time::timeout(PATIENCE, request.send()).await??)
+        let (url, mut headers) = place.request(&head.method, rest).await?;
+        headers.extend(only(&head.headers, &READ_CONDITIONS.map(HeaderName::from_static)));
+        Ok(self.http_for(bucket).relay(head.method.clone(), &url, headers).await?)
     }
 }
 

@@ -6,9 +6,11 @@ use object_store::ObjectStoreExt;
 use rebundle_model::Problem;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::api::runs::RunStatus;
+use rebundle_model::connection::Connection;
 use rebundle_testkit::processes::{family, is_alive, signal};
 use rebundle_testkit::{
     Condition, Deployment, Layout, Link, Running, Shell, Signal, eventually, numbers,
+    signed_request,
 };
 use serde_json::json;
 
@@ -116,6 +118,24 @@ fn an_analyst_whom_the_store_turns_away_reads_through_a_catalog() {
     cluster.spoil(refusal, |link| link.to == "store");
     assert_eq!(query(), sum);
     assert!(has_relayed());
+}
+
+#[test]
+fn a_read_that_a_catalog_passes_on_does_not_wait_for_a_request_that_hangs() {
+    let cluster = deployment(0);
+    copy_numbers_to_the_store(&cluster);
+    cluster.ok("user add ann");
+    let ann: Connection =
+        serde_json::from_slice(&fs::read(cluster.path("ann.json")).unwrap()).unwrap();
+    let file = "rebundle/in/0_to_999.parquet";
+    // It is not repeated.
+    let read = || signed_request(&ann.store, "s3", reqwest::Method::GET, file, "").unwrap();
+    let whole = read();
+    assert!(whole.starts_with("PAR1"));
+    let links = || cluster.links.iter().filter(|it| it.from == "catalog-1" && it.to == "store");
+    links().for_each(|it| it.proxy.strike_next(Condition::Stalls("GET /rebundle/in/", 1000)));
+    assert_eq!(read(), whole);
+    assert_eq!(links().map(|it| it.proxy.spoiled()).sum::<u64>(), 1);
 }
 
 #[test]
