@@ -41,7 +41,7 @@ pub use state::retractions::{PresentFiles, Retraction};
 #[cfg(feature = "sabotage")]
 pub use state::sabotage::Sabotage;
 pub use state::sabotage::Sabotaged;
-pub use state::store::Records;
+pub use state::store::{Decode, Decoded, Records, decoded};
 pub use state::txn::only_confirms;
 pub use state::{records, summaries, thresholds, writers};
 pub use views::declarations::plan as plan_declaration;

@@ -142,8 +142,8 @@ pub fn routes(shared: Shared, collector: Arc<Collector>) -> Router {
         .route("/api/v1/revisions/faults", get(faults_revision))
         .route("/api/v1/gc", post(gc).with_state(collector))
         .merge(rebundle_node::users::routes(&shared.node).with_state(()))
-        .route_layer(from_fn_with_state(Receipts::new(shared.state.clone()), answer_once))
-        .route_layer(from_fn_with_state(shared.state.clone(), once_marked))
+        .route_layer(from_fn_with_state(Receipts::new(shared.state.plain()), answer_once))
+        .route_layer(from_fn_with_state(shared.state.plain(), once_marked))
         .with_state(shared)
 }
 

@@ -15,10 +15,11 @@ use rebundle_model::Problem;
 use rebundle_model::catalog_link::{Reply, Request};
 use rebundle_model::digest::DigestKey;
 use rebundle_model::layout::Digest;
-use rebundle_node::{Node, State};
+use rebundle_node::Node;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinSet, block_in_place};
 
+use crate::cached::CachedState;
 use crate::file_checks::FileChecks;
 use crate::metrics::Metrics;
 use crate::recent::Recent;
@@ -85,7 +86,7 @@ fn stopped<E>(_: E) -> Problem {
 
 pub struct Driver {
     core: Catalog,
-    state: State,
+    state: CachedState,
     records: Arc<Recent>,
     file_checks: Arc<FileChecks>,
     metrics: Metrics,
@@ -102,7 +103,7 @@ pub struct Driver {
 impl Driver {
     pub async fn recover(
         node: &Node,
-        state: &State,
+        state: &CachedState,
         records: &Recent,
         file_checks: &Arc<FileChecks>,
         metrics: &Metrics,
@@ -216,7 +217,7 @@ impl Driver {
     }
 }
 
-async fn long_read(state: State, read: LongRead) -> Event {
+async fn long_read(state: CachedState, read: LongRead) -> Event {
     let snapshot = state.snapshot().await.map(Stored::At).map_err(Problem::from);
     let records = snapshot.as_ref().map(|it| it as &dyn Records).map_err(Problem::clone);
     Event::LongReadEnded(block_in_place(|| read.run(records)))

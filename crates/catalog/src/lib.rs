@@ -5,6 +5,7 @@
 
 mod api;
 mod bucket;
+mod cached;
 mod chains;
 mod collector;
 mod comparisons;
@@ -41,10 +42,11 @@ use rebundle_iceberg::Warehouse;
 use rebundle_model::api::nodes::Role;
 use rebundle_model::{Problem, ProblemKind};
 use rebundle_node::http::Catalogs;
-use rebundle_node::{Caller, FairSemaphore, Node, NodeArgs, State};
+use rebundle_node::{Caller, FairSemaphore, Node, NodeArgs};
 
 pub use crate::api::description;
 use crate::bucket::Bucket;
+use crate::cached::CachedState;
 use crate::collector::Collector;
 use crate::driver::{Driver, Inbox};
 use crate::file_checks::FileChecks;
@@ -89,7 +91,8 @@ fn pass_iceberg_on(node: &Node) -> anyhow::Result<()> {
 pub async fn serve(node: Node) -> anyhow::Result<()> {
     let metrics = Metrics::register(&node);
     let state = upgrade::take_over(&node, &Arc::new(Bucket::new(&node, None))).await?;
-    let bucket = Arc::new(Bucket::new(&node, Some(state.clone())));
+    let state = CachedState::new(state);
+    let bucket = Arc::new(Bucket::new(&node, Some(state.plain())));
     let (store, retention) = (Arc::new(node.store().clone()), node.settings().catalog.retention);
     let warehouse = Warehouse::new(Confirmed(state.clone()), store, &bucket.name, retention);
     let inspector = Inspector::new(metrics.inspections.clone());
@@ -165,7 +168,7 @@ async fn begin_era(shared: &Shared) -> Result<()> {
 #[derive(Clone)]
 struct Shared {
     node: Node,
-    state: State,
+    state: CachedState,
     recent: Arc<Recent>,
     inbox: Inbox,
     bucket: Arc<Bucket>,

@@ -7,7 +7,6 @@
 //! Short scans are kept likewise, until a write to their folder. Each request repeats those of its runs'
 //! histories, and a scan waits for the store.
 
-use std::hash::{BuildHasher, RandomState};
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,11 +16,12 @@ use std::time::{Duration, Instant};
 use lru::LruCache;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use rebundle_catalog_core::{Records, Result};
+use rebundle_catalog_core::{Decode, Decoded, Records, Result};
 use rebundle_model::Problem;
 use rebundle_model::state::{Change, Record, Ticket};
 use rebundle_node::State;
 
+use crate::cached::{CachedState, LastWrites};
 use crate::stored::Stored;
 
 /// Four for each job of every request that can be under way, and as many again.
@@ -29,8 +29,6 @@ const KEPT_RECORDS: NonZeroUsize = NonZeroUsize::new(32_768).unwrap();
 const LARGEST_KEPT_BYTES: usize = 8 << 10;
 const KEPT_SCANS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 const LARGEST_KEPT_SCAN_BYTES: usize = 64 << 10;
-/// Keys and folders share this many notes of their last write. Sharing one only costs a needless read.
-const WRITE_NOTES: usize = 1 << 20;
 
 const SLOW_READ: Duration = Duration::from_millis(20);
 
@@ -40,20 +38,31 @@ type Scan = (Range<String>, usize);
 
 pub struct Recent {
     state: State,
+    cached: CachedState,
     kept: Arc<Mutex<Kept>>,
     /// The time in reads of the state.
     waited: Counter<f64, AtomicU64>,
 }
 
 impl Recent {
-    pub fn new(state: &State) -> Self {
-        let kept = Arc::new(Mutex::new(Kept::new()));
-        Self { state: state.with_own_turns(), kept, waited: Counter::default() }
+    pub fn new(state: &CachedState) -> Self {
+        let kept = Arc::new(Mutex::new(Kept::new(state.last_writes())));
+        Self {
+            state: state.with_own_turns(),
+            cached: state.clone(),
+            kept,
+            waited: Counter::default(),
+        }
     }
 
     /// The loop's view. Its few reads never queue behind the thousands that are made ahead of it.
     pub fn for_the_loop(&self, waited: Counter<f64, AtomicU64>) -> Self {
-        Self { state: self.state.with_own_turns(), kept: self.kept.clone(), waited }
+        Self {
+            state: self.state.with_own_turns(),
+            cached: self.cached.clone(),
+            kept: self.kept.clone(),
+            waited,
+        }
     }
 
     fn read<T>(&self, first_key: &str, read: impl FnOnce(Stored) -> T) -> T {
@@ -96,6 +105,10 @@ impl Records for Recent {
         Ok(known.into_iter().map(read).collect())
     }
 
+    fn get_decoded(&self, keys: &[String], decode: Decode) -> Result<Vec<Option<Decoded>>> {
+        self.cached.cache().get(self, keys, decode)
+    }
+
     fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {
         let scan = (range, limit);
         if let Some(found) = self.kept.lock().get_scan(&scan) {
@@ -116,28 +129,17 @@ struct Kept {
     /// Each with the ticket that was durable when its read began, or that of its write.
     values: LruCache<String, (Value, Ticket)>,
     scans: LruCache<Scan, (Vec<Record>, Ticket)>,
-    last_writes: Vec<Ticket>,
-    hasher: RandomState,
+    last_writes: Arc<LastWrites>,
 }
 
 impl Kept {
-    fn new() -> Self {
-        Self {
-            values: LruCache::new(KEPT_RECORDS),
-            scans: LruCache::new(KEPT_SCANS),
-            last_writes: vec![Ticket::default(); WRITE_NOTES],
-            hasher: RandomState::new(),
-        }
-    }
-
-    fn last_write(&mut self, key: &str) -> &mut Ticket {
-        &mut self.last_writes[self.hasher.hash_one(key) as usize % WRITE_NOTES]
+    fn new(last_writes: Arc<LastWrites>) -> Self {
+        Self { values: LruCache::new(KEPT_RECORDS), scans: LruCache::new(KEPT_SCANS), last_writes }
     }
 
     fn note_writes(&mut self, ticket: Ticket, changes: &[Change]) {
+        self.last_writes.note(ticket, changes);
         for Change { key, value } in changes {
-            *self.last_write(key) = ticket;
-            key.match_indices('/').for_each(|(at, _)| *self.last_write(&key[..=at]) = ticket);
             // Such as a table or a summary, which the next request reads again.
             if let Some(kept) = self.values.peek_mut(key).filter(|_| is_small(value)) {
                 *kept = (value.clone(), ticket);
@@ -152,7 +154,7 @@ impl Kept {
     }
 
     fn get(&mut self, key: &str) -> Option<Value> {
-        let written = *self.last_write(key);
+        let written = self.last_writes.of(key);
         let (value, durable) = self.values.get(key)?;
         (written <= *durable).then(|| value.clone())
     }
@@ -165,7 +167,7 @@ impl Kept {
     }
 
     fn get_scan(&mut self, scan: &Scan) -> Option<Vec<Record>> {
-        let written = *self.last_write(folder_of(&scan.0)?);
+        let written = self.last_writes.of(folder_of(&scan.0)?);
         let (found, durable) = self.scans.get(scan)?;
         (written <= *durable).then(|| found.clone())
     }
@@ -187,7 +189,7 @@ mod tests {
 
     #[test]
     fn a_value_is_used_only_if_every_write_to_its_key_was_durable_before_its_read() {
-        let (mut kept, old, new) = (Kept::new(), Some(vec![1]), Some(vec![2]));
+        let (mut kept, old, new) = (Kept::new(Arc::default()), Some(vec![1]), Some(vec![2]));
         kept.keep("key".into(), &old, Ticket(4));
         assert_eq!(kept.get("key"), Some(old.clone()));
 
@@ -213,7 +215,8 @@ mod tests {
             ("a/b/1", "b/", "elsewhere", false),
         ];
         for (start, end, written, is_used) in cases {
-            let (mut kept, scan) = (Kept::new(), (start.to_owned()..end.to_owned(), 9));
+            let (mut kept, scan) =
+                (Kept::new(Arc::default()), (start.to_owned()..end.to_owned(), 9));
             kept.note_writes(Ticket(5), &[Change::delete(written.into())]);
             kept.keep_scan(scan.clone(), &[], Ticket(4));
             assert_eq!(kept.get_scan(&scan).is_some(), is_used, "{scan:?} after {written}");

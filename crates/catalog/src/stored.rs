@@ -8,19 +8,21 @@ use std::sync::Arc;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
-use rebundle_catalog_core::{Records, Result};
+use rebundle_catalog_core::{Decode, Decoded, Records, Result};
 use rebundle_iceberg::Moment;
 use rebundle_model::Problem;
 use rebundle_model::state::Record;
+use rebundle_node::State;
 use rebundle_node::reads::{self, Reader};
-use rebundle_node::{Snapshot, State};
 use tokio::runtime::Handle;
+
+use crate::cached::{CachedSnapshot, CachedState};
 
 pub enum Stored {
     /// Whatever is durable at each read. That suffices for the only writer, who knows the rest.
     Latest(State),
     /// One moment.
-    At(Snapshot),
+    At(CachedSnapshot),
 }
 
 impl Stored {
@@ -34,7 +36,7 @@ impl Stored {
     async fn get(&self, key: &str) -> Result<Option<Vec<u8>>> {
         Ok(match self {
             Self::Latest(state) => state.get(key).await?,
-            Self::At(snapshot) => snapshot.get(key).await?,
+            Self::At(it) => it.snapshot.get(key).await?,
         })
     }
 }
@@ -54,11 +56,18 @@ impl Records for Stored {
         Ok(values)
     }
 
+    fn get_decoded(&self, keys: &[String], decode: Decode) -> Result<Vec<Option<Decoded>>> {
+        match self {
+            Self::Latest(_) => rebundle_catalog_core::decoded(keys, &self.get_many(keys)?, decode),
+            Self::At(it) => it.cache.get(self, keys, decode),
+        }
+    }
+
     fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {
         Handle::current().block_on(async {
             Ok(match self {
                 Self::Latest(state) => state.scan_range(range, limit).await?,
-                Self::At(snapshot) => snapshot.scan_range(range, limit).await?,
+                Self::At(it) => it.snapshot.scan_range(range, limit).await?,
             })
         })
     }
@@ -70,7 +79,7 @@ impl Records for Stored {
     fn damaged(&self, evidence: String) -> Problem {
         match self {
             Self::Latest(state) => state.undecodable(evidence).into(),
-            Self::At(snapshot) => snapshot.undecodable(evidence).into(),
+            Self::At(it) => it.snapshot.undecodable(evidence).into(),
         }
     }
 }
@@ -85,6 +94,11 @@ impl Records for Asked<'_> {
     fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
         self.reader.require_asker()?;
         self.stored.get_many(keys)
+    }
+
+    fn get_decoded(&self, keys: &[String], decode: Decode) -> Result<Vec<Option<Decoded>>> {
+        self.reader.require_asker()?;
+        self.stored.get_decoded(keys, decode)
     }
 
     fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {
@@ -102,7 +116,7 @@ impl Records for Asked<'_> {
 }
 
 /// The state as Iceberg metadata is derived from it.
-pub struct Confirmed(pub State);
+pub struct Confirmed(pub CachedState);
 
 #[async_trait::async_trait]
 impl rebundle_iceberg::Source for Confirmed {
@@ -122,7 +136,7 @@ impl rebundle_iceberg::Source for Confirmed {
 
 /// Answers from one snapshot. The term is not confirmed, so a successor may know more.
 pub async fn read<T: Send + 'static>(
-    state: &State,
+    state: &CachedState,
     question: impl FnOnce(&dyn Records) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     Stored::At(state.snapshot().await?).read(question).await

@@ -1,7 +1,7 @@
 //! Decides which snapshots a table's metadata lists, and writes those that are new.
 //!
-//! A snapshot is one table version: one for each finished run, the current one, and the last few
-//! that loads saw in the middle of a run. None outlives its version's retention.
+//! A snapshot is one table version: one for each finished run that the catalog keeps, the current one, and
+//! the last few others, as loads see in the middle of a run. None outlives its version's retention.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -48,8 +48,7 @@ pub enum Need {
 
 impl History {
     pub fn read(records: &dyn Records, table: Table) -> Result<Self> {
-        let mut finished = read::finished_runs(records, &table)?;
-        finished.sort_by_key(|run| (run.version, run.at));
+        let finished = read::finished_runs(records, &table)?;
         let ids = SnapshotIds { table: table.id, eras: backup_eras::of_table(records, table.id)? };
         Ok(Self { table, ids, finished })
     }
@@ -148,7 +147,9 @@ impl History {
         let mut interim = 0;
         let mut listed: Vec<_> = (snapshots.into_values().rev())
             .filter(|snapshot| {
-                snapshot.summary.contains_key(RUN)
+                self.finished
+                    .binary_search_by_key(&snapshot.sequence_number, |it| it.version)
+                    .is_ok()
                     || tagged.is_some_and(|it| it.0 == snapshot.sequence_number)
                     || {
                         interim += 1;

@@ -34,7 +34,7 @@ use crate::state::remakes::Terms;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
 use crate::state::writers::{Act, Application, Recipe, Writer};
-use crate::state::{keys, load};
+use crate::state::{finished, keys, load};
 use crate::{Config, Note, Rare, Result};
 
 /// The outer error is a failed read, which answers nothing.
@@ -491,7 +491,7 @@ pub fn finish(
     }
     if progress.first_swap.is_some() || table.version > version {
         let finished = FinishedRun { run: id.clone(), version: table.version, at: txn.now };
-        txn.put(keys::finished_run(table.id, table.version, id), &finished);
+        finished::add(txn, table, finished, run.remakes.is_some())?;
         txn.note(Note::Finished(id.clone(), table.id));
         txn.make_due(table);
     }

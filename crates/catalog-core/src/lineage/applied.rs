@@ -1,5 +1,7 @@
 //! The functions behind some rows, each with what it read: as a user's run, or in a remake.
 
+use std::sync::Arc;
+
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis};
 
 use crate::lineage::history::{Bases, History};
@@ -69,11 +71,12 @@ pub(crate) fn by(records: &dyn Records, table: TableId, mark: RunSeq) -> Result<
 pub(crate) fn of(records: &dyn Records, history: &History, bases: &Bases) -> Result<Vec<Applied>> {
     let (runs, remade): (Vec<_>, Vec<_>) =
         bases.by_maker().into_iter().partition(|(run, _)| history.find(*run).is_some());
-    let remakes = records.find_many(remade.iter().map(|it| keys::remake(history.table, it.0)))?;
+    let remakes = records.find_shared(remade.iter().map(|it| keys::remake(history.table, it.0)))?;
     let mut all = Vec::new();
     // A remake reads no rows of its own table, so it is the lowest.
     for ((seq, bundles), remake) in remade.into_iter().zip(remakes) {
-        all.extend(Applied::of_remake(remake.unwrap_or_else(|| panic!("no run {seq}")), bundles));
+        let remake = remake.unwrap_or_else(|| panic!("no run {seq}"));
+        all.extend(Applied::of_remake(Arc::unwrap_or_clone(remake), bundles));
     }
     all.extend(runs.into_iter().filter_map(|(run, its)| Applied::of_run(history.get(run), its)));
     Ok(all)

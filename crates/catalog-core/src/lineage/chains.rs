@@ -46,15 +46,15 @@ pub(crate) struct Chain {
 pub(crate) fn of(records: &dyn Records, import: TableId, stamps: &Stamps) -> Result<Vec<Chain>> {
     let declared = load::declarations(records, import)?.chain;
     let stamped = grouped(stamps.iter().map(|(blocks, it)| (blocks.start..blocks.end, it.census)));
-    let indexes = records.find_many(stamped.keys().map(|it| keys::chain_index(import, *it)))?;
+    let indexes = records.find_shared(stamped.keys().map(|it| keys::chain_index(import, *it)))?;
     let orders =
         zip(stamped.keys(), &indexes).filter_map(|(id, it)| Some((*id, it.as_ref()?.order)));
     let orders = Rc::new(BTreeMap::from_iter(orders));
     let mut found = BTreeMap::<ChainName, [Vec<BlockRange>; 2]>::new();
     for (bundles, index) in zip(stamped.into_values(), indexes) {
-        for (label, span) in index.unwrap_or_default().chains {
+        for (label, span) in index.iter().flat_map(|it| &it.chains) {
             let own = bundles.intersection(&BundleSet::covering([span.blocks]));
-            let [with_rows, with_hashes] = found.entry(label).or_default();
+            let [with_rows, with_hashes] = found.entry(label.clone()).or_default();
             with_rows.extend(own.ranges());
             with_hashes.extend(own.ranges().iter().filter(|_| span.has_hashes));
         }

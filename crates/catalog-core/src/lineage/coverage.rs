@@ -75,10 +75,14 @@ pub(crate) fn at(
 /// Of what a target has `held`.
 pub(crate) fn of_extents(records: &dyn Records, held: &[Extent]) -> Result<Coverage> {
     let (mut missing, mut unsure) = (Vec::new(), Vec::new());
-    for (run, made) in summaries::by_maker(held) {
-        let holes = Holes::of_run(records, run)?.within(&(&made).into());
-        missing.extend(holes.missing.ranges());
-        unsure.extend(holes.unsure.ranges());
+    let by_maker = held.chunk_by(|a, b| a.maker() == b.maker());
+    let all = records.find_shared(by_maker.clone().map(|it| keys::run_holes(it[0].maker())))?;
+    for (made, holes) in by_maker.zip(all) {
+        if let Some(holes) = holes.filter(|it| **it != Holes::default()) {
+            let holes = holes.within(&made.iter().map(|it| it.blocks).collect());
+            missing.extend(holes.missing.ranges());
+            unsure.extend(holes.unsure.ranges());
+        }
     }
     let covered = BundleSet::covering(held.iter().map(|it| it.blocks));
     Ok(Coverage::of(&covered, &missing.into(), &unsure.into()))

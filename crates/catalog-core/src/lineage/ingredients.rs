@@ -16,7 +16,7 @@ use crate::{Records, Result};
 
 /// A run that recorded none is an ingredient itself.
 pub(crate) fn of_run(records: &dyn Records, run: &RunId) -> Result<Ingredients> {
-    Ok(records.find(&keys::ingredients(run))?.unwrap_or_else(|| {
+    Ok(records.find_copy(keys::ingredients(run))?.unwrap_or_else(|| {
         let mut own = Ingredients::default();
         own.add(run.as_str(), &summaries::every_bundle());
         own

@@ -4,6 +4,7 @@ pub(crate) mod followed;
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use rebundle_model::{BundleSet, RunId, TableId};
@@ -36,7 +37,8 @@ pub(crate) fn of_runs<'a>(
 ) -> Result<Vec<(Provenance, BundleSet)>> {
     let (keys, own): (Vec<_>, Vec<_>) =
         runs.into_iter().map(|it| (keys::provenance(it.0), it.1)).unzip();
-    Ok(records.find_many(keys)?.into_iter().map(Option::unwrap_or_default).zip(own).collect())
+    let found = records.find_shared(keys)?.into_iter();
+    Ok(found.map(|it| it.map(Arc::unwrap_or_clone).unwrap_or_default()).zip(own).collect())
 }
 
 impl Pinned<'_> {

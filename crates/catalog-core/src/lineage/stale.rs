@@ -38,7 +38,8 @@ pub(crate) fn direct(table: TableId, applied: &[Applied]) -> Vec<Dependence> {
     let mut all = Vec::new();
     for Applied { recipe, bundles, .. } in applied {
         for (it, is_whole) in recipe.reads().filter(|it| it.0.id != table) {
-            let input = Input { ancestry: Ancestry::default(), ..it.clone() };
+            let (name, marks, ancestry) = (it.name.clone(), it.marks.clone(), Ancestry::default());
+            let input = Input { name, marks, ancestry, ..*it };
             all.push(Dependence { bundles: bundles.clone(), input, is_whole });
         }
     }

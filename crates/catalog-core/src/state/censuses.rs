@@ -108,6 +108,15 @@ impl Stamps {
         Self(bundles.ranges().iter().flat_map(|it| self.overlapping(*it)).collect())
     }
 
+    /// Takes the `other`'s stamps where it has none. It rebuilds only the stretch that those lie in.
+    pub fn fill_from(&mut self, other: &Self) {
+        let Some(((first, _), (last, _))) = other.0.first().zip(other.0.last()) else { return };
+        let start = self.0.partition_point(|(it, _)| it.end < first.start);
+        let end = self.0.partition_point(|(it, _)| it.start <= last.end);
+        let near: Self = other.iter().chain(self.0[start..end].iter().copied()).collect();
+        self.0.splice(start..end, near.0);
+    }
+
     pub fn bundles(&self) -> BundleSet {
         BundleSet::covering(self.iter().map(|(blocks, _)| blocks))
     }

@@ -265,6 +265,11 @@ pub fn finished_runs(table: TableId, versions: Range<TableVersion>) -> Keys<Fini
     between(bound(versions.start), bound(versions.end))
 }
 
+/// Oldest first. They are not among the [`finished_runs`] yet.
+pub fn latest_refreshes(table: TableId) -> Key<Vec<FinishedRun>> {
+    key(format!("in/{table}/latest-refreshes"))
+}
+
 /// Outside [`contents`], so that it is not purged.
 pub fn declarations(import: TableId) -> Key<Declarations> {
     key(format!("declared/{import}"))

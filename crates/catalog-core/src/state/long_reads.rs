@@ -17,7 +17,7 @@ use rebundle_model::{Problem, Tick};
 
 use crate::state::paged::OpenPages;
 use crate::state::txn::Txn;
-use crate::{Records, Result};
+use crate::{Decode, Decoded, Records, Result};
 
 /// What the calls of one request may read in the loop instead. A full request of commits reads as many.
 pub const RECORDS_PER_TURN: u64 = 2000;
@@ -160,6 +160,10 @@ struct View<'a> {
 impl Records for View<'_> {
     fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
         self.records.get_many(keys)
+    }
+
+    fn get_decoded(&self, keys: &[String], decode: Decode) -> Result<Vec<Option<Decoded>>> {
+        self.records.get_decoded(keys, decode)
     }
 
     fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {

@@ -4,6 +4,7 @@ pub mod ancestry;
 pub mod censuses;
 pub mod chains;
 pub mod doubts;
+pub mod finished;
 pub mod imports;
 pub mod ingredients;
 pub mod keys;

@@ -30,7 +30,7 @@ pub struct Holes {
 
 impl Holes {
     pub fn of_run(records: &dyn Records, run: &RunId) -> Result<Self> {
-        Ok(records.find(&keys::run_holes(run))?.unwrap_or_default())
+        Ok(records.find_copy(keys::run_holes(run))?.unwrap_or_default())
     }
 
     #[must_use]
@@ -178,7 +178,7 @@ pub struct Blend {
 
 impl Provenance {
     pub fn of_run(records: &dyn Records, run: &RunId) -> Result<Self> {
-        Ok(records.find(&keys::provenance(run))?.unwrap_or_default())
+        Ok(records.find_copy(keys::provenance(run))?.unwrap_or_default())
     }
 
     /// None if further blocks change nothing. Releases before 0.8.0 recorded no proof.
@@ -295,8 +295,8 @@ impl Imports {
     fn merge(&mut self, mut new: StampedImport) {
         for known in self.0.iter_mut().filter(|it| it.id == new.id) {
             let shared = new.stamps.shared_with(&known.stamps);
-            let taken = known.stamps.bundles().difference(&shared);
-            known.stamps = new.stamps.iter().chain(known.stamps.iter()).collect();
+            let taken = known.stamps.within(&new.stamps.bundles()).bundles().difference(&shared);
+            known.stamps.fill_from(&new.stamps);
             new.stamps = new.stamps.within(&taken);
         }
         if new.stamps != Stamps::default() {

@@ -110,6 +110,7 @@ stored_records![
     Upload,
     Use,
     Vec<CensusId>,
+    Vec<FinishedRun>,
     Vec<Reservation>,
     Writer,
     u64,

@@ -1,9 +1,10 @@
 //! How the catalog reads its records.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use rebundle_model::Problem;
 use rebundle_model::state::Record;
@@ -15,6 +16,11 @@ use crate::state::long_reads::LongReads;
 use crate::state::paged::OpenPages;
 use crate::state::records::Stored;
 
+/// A record in memory, which many readers share.
+pub type Decoded = Arc<dyn Any + Send + Sync>;
+/// It is given a key and its value.
+pub type Decode<'a> = &'a dyn Fn(&str, &[u8]) -> Result<Decoded>;
+
 /// The durable records. A failed read is an `Unavailable` problem, and changes nothing.
 pub trait Records {
     /// One value for each key. Asking for many at once lets a remote store overlap its reads.
@@ -22,6 +28,11 @@ pub trait Records {
 
     /// The first `limit` records in `range`, in key order.
     fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>>;
+
+    /// As [`Self::get_many`]. A server may give what it has decoded before, if the value is still the same.
+    fn get_decoded(&self, keys: &[String], decode: Decode) -> Result<Vec<Option<Decoded>>> {
+        decoded(keys, &self.get_many(keys)?, decode)
+    }
 
     /// A record cannot be decoded. No restart would cure that, so a server halts.
     fn damaged(&self, evidence: String) -> Problem {
@@ -45,6 +56,16 @@ pub trait Records {
     fn open_pages(&self) -> Option<&OpenPages> {
         None
     }
+}
+
+/// The `values` are those of the `keys`.
+pub fn decoded(
+    keys: &[String],
+    values: &[Option<Vec<u8>>],
+    decode: Decode,
+) -> Result<Vec<Option<Decoded>>> {
+    let each = keys.iter().zip(values);
+    each.map(|(key, value)| value.as_ref().map(|it| decode(key, it)).transpose()).collect()
 }
 
 /// Reads something for each of many `items`, as at one moment. With a distant store, their waits overlap.
@@ -141,6 +162,27 @@ pub(crate) trait Typed: Records {
         keys: impl IntoIterator<Item = A>,
     ) -> Result<Vec<Option<A::Record>>> {
         A::read(self, &Vec::from_iter(keys))
+    }
+
+    /// For records that seldom change, and of which each request reads one for every earlier run or append.
+    fn find_shared<T: Stored + Send + Sync + 'static>(
+        &self,
+        keys: impl IntoIterator<Item = Key<T>>,
+    ) -> Result<Vec<Option<Arc<T>>>> {
+        let keys = Vec::from_iter(keys.into_iter().map(String::from));
+        let decode = |key: &str, value: &[u8]| -> Result<Decoded> {
+            Ok(Arc::new(self.decode::<T>(key, value)?))
+        };
+        let typed = |it: Decoded| it.downcast::<T>().expect("a key has one type");
+        Ok(self.get_decoded(&keys, &decode)?.into_iter().map(|it| it.map(typed)).collect())
+    }
+
+    /// Likewise, for one.
+    fn find_copy<T: Stored + Clone + Send + Sync + 'static>(
+        &self,
+        key: Key<T>,
+    ) -> Result<Option<T>> {
+        Ok(self.find_shared([key])?.pop().flatten().map(Arc::unwrap_or_clone))
     }
 
     /// A record that another one refers to.

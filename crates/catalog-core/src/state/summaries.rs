@@ -251,7 +251,7 @@ pub(crate) fn split_after(
     let (mut found, mut places) = (Vec::new(), vec![0]);
     for level in (0..=ROOT).rev() {
         let wanted = places.drain(..).map(|place| keys::summary(table, level, place));
-        for node in records.find_many(wanted)?.iter().flatten() {
+        for node in records.find_shared(wanted)?.iter().flatten() {
             let parts = node.parts().filter(|part| bundles.overlaps(part.blocks())).collect_vec();
             let child = |part: &Part| part.bundles.start / child_width(level);
             let whole = |part: &Part| {

@@ -14,6 +14,7 @@ use crate::state::keys::{self, Key, Keys};
 use crate::state::long_reads::LongReads;
 use crate::state::paged::{OpenPages, Paged, Slot};
 use crate::state::records::{Step, StepKind, Stored, Table, TableKind};
+use crate::state::store::{self, Decode, Decoded};
 use crate::{Note, Rare, Records, Result};
 
 /// Keys and their new values. None deletes.
@@ -157,6 +158,21 @@ impl Records for Txn<'_> {
         let mut stored = stored.into_iter();
         let values = known.into_iter().map(|value| value.cloned().or_else(|| stored.next()));
         Ok(values.map(|value| value.expect("the store gives a value for each key")).collect())
+    }
+
+    fn get_decoded(&self, keys: &[String], decode: Decode) -> Result<Vec<Option<Decoded>>> {
+        let is_newer = |key: &String| self.layers().any(|layer| layer.contains_key(key));
+        let (newer, stored): (Vec<_>, Vec<_>) = keys.iter().cloned().partition(is_newer);
+        let mut newer = store::decoded(&newer, &self.get_many(&newer)?, decode)?.into_iter();
+        let stored = if stored.is_empty() {
+            Vec::new()
+        } else {
+            self.stored.get_decoded(&stored, decode)?
+        };
+        let mut stored = stored.into_iter();
+        let values =
+            keys.iter().map(|key| if is_newer(key) { newer.next() } else { stored.next() });
+        Ok(values.map(|value| value.expect("each key was read")).collect())
     }
 
     fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {

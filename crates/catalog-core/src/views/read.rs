@@ -239,7 +239,7 @@ fn swaps_after(
 
 /// The retained versions at which a run finished, oldest first.
 pub fn finished_runs(records: &dyn Records, table: &Table) -> Result<Vec<FinishedRun>> {
-    records.all(keys::finished_runs(table.id, table.oldest..TableVersion(u64::MAX)))
+    crate::state::finished::of(records, table)
 }
 
 pub fn job(records: &dyn Records, job: &JobId) -> Result<JobStatus> {

@@ -16,7 +16,7 @@ use serde_json::json;
 use crate::harness::{Harness, columns, committed, id};
 
 impl Harness {
-    fn make_t(&mut self, run: &str, from: &str, bundles: Range<u64>, on: Mandate) {
+    pub fn make_t(&mut self, run: &str, from: &str, bundles: Range<u64>, on: Mandate) {
         let mut open = self.submit(run, "t", bundles.clone(), columns(), &[from]);
         let OpenKind::Function { mandate, .. } = &mut open.kind else { unreachable!() };
         *mandate = Some(Box::new(on));
@@ -53,7 +53,7 @@ impl Harness {
         self.restart();
     }
 
-    fn work_on_t(&self, using: Option<&str>) -> Result<Vec<Work>, Problem> {
+    pub fn work_on_t(&self, using: Option<&str>) -> Result<Vec<Work>, Problem> {
         let request =
             RefreshRequest { tables: vec![id("t")], using: using.map(id), ..Default::default() };
         let question = PlanQuestion { request, ..Default::default() };
@@ -61,7 +61,7 @@ impl Harness {
     }
 }
 
-fn until(end: u64) -> Mandate {
+pub fn until(end: u64) -> Mandate {
     Mandate::User(Ask {
         blocks: BundleSet::covering([BlockRange { start: 0, end }]),
         ..Ask::default()

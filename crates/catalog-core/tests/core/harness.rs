@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use rebundle_catalog_core::records::{Offer, Table};
 use rebundle_catalog_core::{
-    Action, Answer, Catalog, CheckId, Command, Config, Edit, Event, LongRead, Lookup, Note,
-    PagedImport, Peer, Records, Result, Sighting, collect, read,
+    Action, Answer, Catalog, CheckId, Command, Config, Decode, Decoded, Edit, Event, LongRead,
+    Lookup, Note, PagedImport, Peer, Records, Result, Sighting, collect, decoded, read,
 };
 use rebundle_model::api::tables::{Import, TableContent};
 use rebundle_model::catalog_link::{
@@ -55,6 +55,8 @@ pub struct State {
     pub records: BTreeMap<String, Vec<u8>>,
     pub unreadable: bool,
     pub records_read: Cell<usize>,
+    /// Those that were read in a way that lets a server keep them.
+    pub shared_read: Cell<usize>,
     pub bytes_written: usize,
     /// The keys that were deleted, which a real store's scans still have to step over.
     pub tombstones: BTreeSet<String>,
@@ -71,6 +73,11 @@ impl State {
 impl Records for State {
     fn get_many(&self, keys: &[String]) -> Result<Vec<Option<Vec<u8>>>> {
         self.count(self.records.get_many(keys)?)
+    }
+
+    fn get_decoded(&self, keys: &[String], decode: Decode) -> Result<Vec<Option<Decoded>>> {
+        self.shared_read.set(self.shared_read.get() + keys.len());
+        decoded(keys, &self.get_many(keys)?, decode)
     }
 
     fn scan(&self, range: Range<String>, limit: usize) -> Result<Vec<Record>> {

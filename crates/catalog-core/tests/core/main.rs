@@ -25,6 +25,7 @@ mod panics;
 mod pruning;
 mod redo;
 mod redo_sources;
+mod refreshes;
 mod repairs;
 mod reservations;
 mod restore;

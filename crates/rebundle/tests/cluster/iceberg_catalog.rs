@@ -147,6 +147,32 @@ fn each_finished_run_has_a_snapshot_and_unchanged_manifests_are_reused() {
 }
 
 #[test]
+fn many_refreshes_leave_few_snapshots_and_a_users_run_keeps_its_tag_and_its_undo() {
+    let cluster = with_numbers("", 1);
+    cluster.ok("run double.sql --into t --id first");
+    cluster.ok("run triple.sql --into t --id fix");
+    for bundle in 1..40 {
+        cluster.import_numbers("numbers", [bundle]);
+        cluster.ok("refresh t");
+    }
+    let metadata = load(&cluster, "t");
+    let (runs, tags) = (runs_in(&metadata), metadata["refs"].as_object().unwrap());
+    // An hour may have ended meanwhile.
+    assert!(tags.len() <= 3 + 16 + 1 && runs.len() <= 2 + 16 + 16 + 1, "{runs:?} {tags:?}");
+    assert_eq!(runs[..2], ["first", "fix"]);
+    let snapshots = metadata["snapshots"].as_array().unwrap();
+    let is_listed =
+        |tag: &Value| snapshots.iter().any(|it| it["snapshot-id"] == tag["snapshot-id"]);
+    assert!(tags.contains_key("first") && tags.values().all(is_listed));
+    let table = json!({ "table": metadata["location"] });
+    assert_eq!(Readers::start(&cluster).numbers(table), numbers(0..40, |n| n * 3));
+
+    cluster.ok("rollback fix");
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t"), numbers(0..40, |n| n * 2));
+}
+
+#[test]
 fn expired_snapshots_are_unlisted_and_their_metadata_is_deleted() {
     let cluster = with_numbers("--retention 1s", 2);
     cluster.import_numbers("numbers", [500]);
