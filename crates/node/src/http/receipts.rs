@@ -57,7 +57,7 @@ enum Receipt {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Keeps {
-    /// For a submit, whose copy attaches to the run if there is one.
+    /// For a submit, whose copy attaches to the run if there is one, and for a request without a key.
     OnlyRefusal,
     /// For an answer with a token in it.
     AllButSuccess,
@@ -95,8 +95,11 @@ pub async fn answer_once(
         return Ok(next.run(Request::from_parts(head, body)).await);
     };
     let user = Caller::from_request_parts(&mut head, &()).await?.name();
-    let Some(key) = key(&head.headers) else {
-        return without_a_key(receipts, user, (head, body), next).await;
+    let named = key(&head.headers);
+    let has_key = named.is_some();
+    let (key, body) = match named {
+        Some(key) => (key, body),
+        None => key_of_bytes(&head, body).await?,
     };
     let (mut entry, earlier) = Entry::open(receipts, user, &key, &head).await?;
     let may_have_acted = match earlier {
@@ -109,9 +112,15 @@ pub async fn answer_once(
         Some(Receipt::Failed(status, problem)) => {
             body::discard(body.into_data_stream()).await;
             let status = StatusCode::from_u16(status).unwrap_or(StatusCode::SERVICE_UNAVAILABLE);
+            let (status, problem) =
+                if has_key { (status, problem) } else { asking_for_a_key(status, problem) };
             return Ok(finally((status, Json(problem))));
         }
     };
+    // Without a key, the copy of one that has acted is kept from acting again by its `seq` or its revision.
+    let keeps = if has_key { keeps } else { Keeps::OnlyRefusal };
+    let is_withdrawal =
+        head.uri.path().ends_with("/cancel") && head.uri.query() == Some("revision=0");
     if !may_have_acted && keeps != Keeps::OnlyRefusal {
         entry.write(Receipt::Begun).await?;
     }
@@ -122,6 +131,10 @@ pub async fn answer_once(
     let answer = to_bytes(answer, usize::MAX).await.map_err(lost)?;
     if head.status.is_success() && keeps == Keeps::All && answer.len() <= MAX_KEPT_BYTES {
         entry.write(Receipt::Succeeded(String::from_utf8_lossy(&answer).into())).await?;
+    } else if head.status.is_success() && is_withdrawal && !has_key {
+        let repeat =
+            Problem::conflict("this ID has been cancelled so before, and may have a later submit");
+        entry.write(Receipt::Failed(StatusCode::CONFLICT.as_u16(), repeat)).await?;
     } else if let Some(refusal) = refusal(head.status, &answer)
         // With a worker, a later copy may still settle what became of the first.
         && !(may_have_acted && refusal == Problem::no_worker())
@@ -145,48 +158,26 @@ pub async fn answer_once(
         }
         return Ok(Response::from_parts(head, answer.into()));
     }
-    Ok(finally(Response::from_parts(head, Body::from(answer))))
+    let answer = Response::from_parts(head, Body::from(answer));
+    Ok(if has_key { finally(answer) } else { answer })
 }
 
-/// The copy of one that has acted is kept from acting again by its `seq` or its revision, unless it is a withdrawal.
-async fn without_a_key(
-    receipts: Arc<Receipts>,
-    user: UserName,
-    (head, body): (Parts, Body),
-    next: Next,
-) -> Result<Response, ApiError> {
+/// For a request that names none.
+async fn key_of_bytes(head: &Parts, body: Body) -> Result<(String, Body), ApiError> {
     let (start, body) = body::peek(body).await?;
-    let key = format!(
-        "{} {:?}",
-        const_hex::encode(Sha256::digest(start)),
-        head.headers.get(CONTENT_LENGTH)
-    );
-    let (mut entry, earlier) = Entry::open(receipts, user, &key, &head).await?;
-    if let Some(Receipt::Failed(status, problem)) = earlier {
-        body::discard(body.into_data_stream()).await;
-        // To wait would not help.
-        let status =
-            StatusCode::from_u16(status).ok().filter(|it| *it != StatusCode::TOO_MANY_REQUESTS);
-        let problem = match status {
-            Some(_) => problem,
-            None => Problem::conflict(problem.message),
-        };
-        let hint = "this request has come before, and may be a late copy. To try again, add an \
-            `Idempotency-Key` header with a new random value";
-        return Ok(finally((status.unwrap_or(StatusCode::CONFLICT), Json(problem.hint(hint)))));
+    let digest = const_hex::encode(Sha256::digest(start));
+    Ok((format!("{digest} {:?}", head.headers.get(CONTENT_LENGTH)), body))
+}
+
+/// The recorded refusal of a request without a key, as its copy gets it.
+fn asking_for_a_key(status: StatusCode, problem: Problem) -> (StatusCode, Problem) {
+    let hint = "this request has come before, and may be a late copy. To try again, add an \
+        `Idempotency-Key` header with a new random value";
+    // To wait would not help.
+    if status == StatusCode::TOO_MANY_REQUESTS {
+        return (StatusCode::CONFLICT, Problem::conflict(problem.message).hint(hint));
     }
-    let is_withdrawal =
-        head.uri.path().ends_with("/cancel") && head.uri.query() == Some("revision=0");
-    let (head, answer) = next.run(Request::from_parts(head, body)).await.into_parts();
-    let answer = to_bytes(answer, usize::MAX).await.map_err(lost)?;
-    if let Some(refusal) = refusal(head.status, &answer) {
-        entry.write(Receipt::Failed(head.status.as_u16(), refusal)).await?;
-    } else if is_withdrawal && head.status.is_success() {
-        let repeat =
-            Problem::conflict("this ID has been cancelled so before, and may have a later submit");
-        entry.write(Receipt::Failed(StatusCode::CONFLICT.as_u16(), repeat)).await?;
-    }
-    Ok(Response::from_parts(head, answer.into()))
+    (status, problem.hint(hint))
 }
 
 /// A body that did not arrive says nothing about the request.
