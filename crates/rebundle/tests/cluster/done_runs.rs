@@ -1,10 +1,15 @@
-//! A run's end is durable before it shows, so an answer about a done run waits for no later write.
+//! A run shows as done only once that is durable. From then on, it waits for no later write.
 
 use std::thread;
 
 use rebundle_client::http_client;
+use rebundle_model::api::nodes::Faults;
+use rebundle_model::api::runs::{RunState, RunStatus, StatusQuery};
+use rebundle_model::time::millis;
 use rebundle_node::Settings;
-use rebundle_testkit::{Condition, DEADLINE, Deployment, Layout, Proxy, Shell, eventually};
+use rebundle_testkit::{
+    Condition, DEADLINE, Deployment, Layout, Proxy, Shell, eventually, numbers,
+};
 
 fn start() -> Deployment {
     let layout = Layout { schedulers: 1, catalogs: 1, workers: 1, ..Layout::default() };
@@ -65,4 +70,38 @@ fn only_an_answer_about_a_done_run_passes_a_later_write() {
         link(&cluster, "scheduler-1", "store").set(Condition::Healthy);
         fates.join().unwrap().unwrap();
     });
+}
+
+#[test]
+fn a_run_whose_end_is_not_durable_is_not_reported_done() {
+    let cluster = start();
+    let (client, scheduler) = (cluster.client(), cluster.node("scheduler-1"));
+    let until_unresolved = |bundles: u32| {
+        eventually("the scheduler has that many unresolved bundles", || {
+            let metrics = cluster.metrics(scheduler).unwrap_or_default();
+            let sample = format!("\nrebundle_unresolved_bundles {bundles}.0\n");
+            metrics.contains(&sample).then_some(()).ok_or(metrics)
+        });
+    };
+    cluster.ok("faults --drop-reply 1");
+    cluster.ok("run f.sql --into t --id r --detach");
+    until_unresolved(1);
+    thread::scope(|scope| {
+        let query = StatusQuery { bundles: false, wait_ms: millis(DEADLINE) };
+        let cluster = &cluster;
+        let waiting =
+            scope.spawn(move || cluster.block_on(client.status(&"r".parse().unwrap(), query)));
+        assert_eq!(cluster.json::<RunStatus>("status r").state, RunState::Running);
+        stall_a_write(cluster, "scheduler", || {
+            cluster.block_on(client.set_faults(&Faults::NONE)).unwrap();
+        });
+        until_unresolved(0);
+        cluster.block_on(client.tables()).unwrap();
+        assert!(!waiting.is_finished());
+        scheduler.kill();
+        link(cluster, "scheduler-1", "store").set(Condition::Healthy);
+        scheduler.start();
+    });
+    cluster.ok("wait r");
+    assert_eq!(cluster.numbers("t"), numbers(0..1, |n| n));
 }
