@@ -212,3 +212,20 @@ fn what_a_worker_has_seen_does_not_count_for_a_commit_that_is_held_up() {
     assert!(counts.committing > 20, "{counts:?}");
     assert!(by_catalog.get() - before + 2 >= counts.committing + counts.unresolved);
 }
+
+#[test]
+fn known_issue_a_file_that_is_lost_just_after_its_lookup_is_swapped_in() {
+    let (mut world, _) = world();
+    let is_lost = Rc::new(Cell::new(false));
+    let loses = Rc::clone(&is_lost);
+    world.on_request = Box::new(move |_, request| {
+        if let RequestBody::Jobs { commits, .. } = &request.body {
+            loses.update(|it| it || commits.iter().any(|it| it.job.bundle.0 == 400));
+        }
+    });
+    world.is_missing = Box::new(move |key| is_lost.get() && key.contains("/fix.400000.0/"));
+    world.submit(Ask::new("fix"));
+    world.finish("fix");
+    let held = &world.partitions("fix")[400].files[0];
+    assert!((world.is_missing)(&held.key), "{held:?}");
+}
