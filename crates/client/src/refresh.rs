@@ -46,6 +46,16 @@ impl Client {
         self.scheduler(get.taking(Duration::from_millis(wait_ms))).await
     }
 
+    /// The unfinished ones that have not handed over, and some of the others.
+    pub async fn refreshes(&self) -> Result<Vec<RefreshStatus>> {
+        self.scheduler(Request::get("refreshes")).await
+    }
+
+    /// The others for which its work goes on.
+    pub async fn refresh_sharers(&self, id: &RunId) -> Result<Vec<RunId>> {
+        self.scheduler(Request::get(format!("refreshes/{id}/sharers"))).await
+    }
+
     pub async fn cancel_refresh(&self, id: &RunId) -> Result<RefreshStatus> {
         let path = format!("refreshes/{id}/cancel");
         self.scheduler(Request::new(Method::POST, path, Effect::Idempotent)).await

@@ -74,8 +74,9 @@ enum Command {
     /// Stop a run's new work. What it has committed stays
     #[command(after_help = "Example:\n  rebundle cancel fix-swaps")]
     Cancel {
-        /// The run's ID
-        run: RunId,
+        /// The IDs of runs or refreshes, which are cancelled in this order
+        #[arg(required = true, value_name = "RUN")]
+        runs: Vec<RunId>,
     },
     /// Go on with a failed or cancelled run, redoing only what it did not commit
     #[command(after_help = "Example:\n  rebundle resume fix-swaps && rebundle wait fix-swaps")]
@@ -211,7 +212,7 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
         Command::Decode(args) => decode::decode(global, args),
         Command::Status(args) => runs::status(global, args).await,
         Command::Wait(args) => runs::wait(global, args).await,
-        Command::Cancel { run } => runs::cancel(global, &run).await,
+        Command::Cancel { runs } => runs::cancel(global, &runs).await,
         Command::Resume { run } => runs::resume(global, &run).await,
         Command::Close { run } => runs::close(global, &run).await,
         Command::Redo(args) => submit::redo(global, args).await,

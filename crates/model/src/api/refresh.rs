@@ -6,6 +6,7 @@
 //! | `PUT /api/v1/refreshes/{run}` | [`RefreshRequest`] | [`RefreshStatus`], once it is accepted |
 //! | `GET /api/v1/refreshes/{run}` | [`WaitQuery`] | [`RefreshStatus`] |
 //! | `POST /api/v1/refreshes/{run}/cancel` | | [`RefreshStatus`], once recorded |
+//! | `GET /api/v1/refreshes/{run}/sharers` | | the IDs of the others for which its work goes on |
 //! | `POST /api/v1/dry-refresh` | [`RefreshRequest`] | [`Refreshed`] |
 
 use serde::{Deserialize, Serialize};

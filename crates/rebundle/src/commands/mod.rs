@@ -13,6 +13,7 @@ pub mod query;
 pub mod refresh;
 pub mod runs;
 pub mod setup;
+mod shared_work;
 pub mod stages;
 pub mod submit;
 pub mod tables;

@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use super::follow::{self, FollowArgs, describe_counts, describe_errors, describe_progress};
 use super::{advice, refresh};
+use crate::commands::shared_work;
 use crate::exit::Exit;
 use crate::global::Global;
 use crate::output::{self, note, number, or_dash, print, print_json, printable};
@@ -118,13 +119,26 @@ pub async fn wait(global: &Global, args: WaitArgs) -> anyhow::Result<()> {
     follow::to_the_end(global, client, status, &args.follow, signal(SignalKind::interrupt())?).await
 }
 
-pub async fn cancel(global: &Global, run: &RunId) -> anyhow::Result<()> {
+pub async fn cancel(global: &Global, runs: &[RunId]) -> anyhow::Result<()> {
+    let client = global.client()?;
+    for run in runs {
+        cancel_one(global, &client, run, runs).await?;
+    }
+    Ok(())
+}
+
+async fn cancel_one(
+    global: &Global,
+    client: &Client,
+    run: &RunId,
+    all: &[RunId],
+) -> anyhow::Result<()> {
     // "No such run" would not tell whether its submit has been withdrawn.
     let failed = |error| Exit::asking(error, &format!("rebundle cancel {run}"));
-    let client = global.client()?;
     let cancelled = client.cancel(run).await;
-    if refresh::instead(&client, run, &cancelled).await.map_err(failed)?.is_some() {
-        return refresh::cancel(global, &client, run).await;
+    if refresh::instead(client, run, &cancelled).await.map_err(failed)?.is_some() {
+        refresh::cancel(global, client, run).await?;
+        return shared_work::name_those_left(client, run, all).await;
     }
     let cancelled = cancelled.map_err(failed)?;
     global.show(&cancelled, |cancelled| {
@@ -188,8 +202,11 @@ pub async fn list(global: &Global, all: bool) -> anyhow::Result<()> {
     let (client, first) = (global.client()?, ListQuery::default());
     let runs = if all { client.runs().await? } else { client.page_of_runs(first).await? };
     let has_more = !all && first.next(&runs).is_some();
-    let runs = with_fates(client, runs).await;
+    let runs = with_fates(client.clone(), runs).await;
     global.show(&runs, |runs| output::table(heading, runs.iter().map(row)))?;
+    if !global.json {
+        shared_work::name_unfinished(&client).await?;
+    }
     if has_more {
         note("Older runs that have ended are left out; `rebundle runs --all` lists them too");
     }

@@ -27,6 +27,7 @@ pub fn routes() -> OpenApiRouter<Arc<App>> {
         .routes(routes!(list_refreshes))
         .routes(routes!(dry_refresh))
         .routes(routes!(cancel_refresh))
+        .routes(routes!(refresh_sharers))
 }
 
 /// Start a refresh, or attach to it
@@ -89,6 +90,16 @@ async fn refresh_status(
     let patience = Duration::from_millis(wait_ms).min(LONGEST_WAIT);
     let status = app.refreshes.status_once(&run, patience, |it| until_extended && it.is_extended());
     Ok(Json(unless_lost(&app, status.await?, &headers).await?))
+}
+
+/// List the other refreshes for which a refresh's work goes on
+///
+/// Those with the same request share it beside a rerun. It stops once all of them are cancelled.
+#[utoipa::path(get, path = "/api/v1/refreshes/{run}/sharers", tag = "refreshes",
+    params(("run" = RunId, Path)),
+    responses((status = OK, body = [RunId]), (status = "default", body = Problem)))]
+async fn refresh_sharers(app: Shared, Path(run): Path<RunId>) -> ApiResult<Vec<RunId>> {
+    Ok(Json(app.refreshes.sharers(&run).await?))
 }
 
 /// Stop a refresh

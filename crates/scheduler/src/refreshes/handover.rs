@@ -35,15 +35,28 @@ impl Refreshes {
     /// Not to be dropped half way. Its work goes on while another refresh wants it.
     pub async fn cancel(self: Arc<Self>, id: RunId) -> Result<RefreshStatus, Problem> {
         let turn = self.handing_over.lock().await;
-        let mut working = self.get(&id).await?;
-        while let Some(heir) = working.status().continued_by.clone() {
-            working = self.get(&heir).await?;
-        }
-        if let Some(machine) = self.machine(&working.status().run) {
+        if let Some(machine) = self.machine_for(&id).await? {
             self.cancel_in(&machine, &id).await?;
         }
         drop(turn);
         self.status(&id, Duration::ZERO).await
+    }
+
+    /// The others for which its work goes on. It stops once they are all cancelled.
+    pub async fn sharers(&self, id: &RunId) -> Result<Vec<RunId>, Problem> {
+        let Some(machine) = self.machine_for(id).await? else { return Ok(Vec::new()) };
+        let working = machine.durable.borrow();
+        let others = working.wanted_by().filter(|it| *it != id && working.outlasts(id));
+        Ok(others.cloned().collect())
+    }
+
+    /// The one that does its work, unless that has ended.
+    async fn machine_for(&self, id: &RunId) -> Result<Option<Arc<Machine>>, Problem> {
+        let mut working = self.get(id).await?;
+        while let Some(heir) = working.status().continued_by.clone() {
+            working = self.get(&heir).await?;
+        }
+        Ok(self.machine(&working.status().run))
     }
 
     /// If this `machine` goes on for others, the refresh is shown as cancelled by the same write.

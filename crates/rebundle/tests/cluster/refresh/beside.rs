@@ -106,6 +106,29 @@ fn a_cancel_ends_no_other_refresh_and_the_work_stops_with_the_last() {
     }
 }
 
+#[test]
+fn runs_names_all_refreshes_that_have_handed_over_and_one_command_cancels_them() {
+    let (cluster, gate) = with_a_rerun(2);
+    append(&cluster, "numbers", 2500, 2800);
+    // More than the scheduler lists of those that have ended.
+    let ids = Vec::from_iter((10..35).map(|it| format!("daily-{it}")));
+    ids.iter().for_each(|id| _ = cluster.ok(&format!("{DAILY} --id {id}")));
+    let later = ids[1..].join(" ");
+    eventually("all have handed over", || {
+        let said = cluster.ok("runs").stderr;
+        let due = format!("has not ended, and shares its work with {later}\n");
+        let is_due = said.starts_with("Refresh daily-10 ") && said.ends_with(&due);
+        (is_due && said.lines().count() == 1).then_some(()).ok_or(said)
+    });
+    cluster.ok("cancel daily-10").says(&format!("`rebundle cancel {later}` stops it"));
+    assert_eq!(cluster.ok(&format!("cancel {later}")).stderr, "");
+    ids.iter().for_each(|id| _ = cluster.run(&format!("wait {id}")).exits(1));
+    assert_eq!(cluster.ok("runs").stderr, "");
+    let _open = gate.open();
+    cluster.ok("wait fix");
+    assert_eq!(cluster.numbers("b"), rows(2800, 1, |_| 2));
+}
+
 /// What each write of the scheduler's state holds, in their order.
 fn writes(cluster: &Cluster) -> Vec<String> {
     let settings = rebundle_node::Settings::read(&cluster.path("cluster/nodes/scheduler-1.toml"));
