@@ -57,5 +57,4 @@ The first column is `bench/run checks`, and the first two are medians of ratios.
 
 A key with a hash misses the target here. Any two pieces may share such a key, so all of the hot bundle is read again, into a set that is far larger than the cache.
 
-An inspection that lacks memory reads its files once for each share of the hashes, at 56 bytes for a row of a key, and 112 for a row of a diff. That time
-grows with the square of a bundle's rows, which matters for a table without blocks of tens of millions. Spilling the hashes would mend it.
+An inspection that lacked memory read its files once for each share of the hashes, which took quadratic time. It now [spills them](bugs/comparing-rows-takes-quadratic-time.md).

@@ -8,7 +8,7 @@ rows still got lost (values that changed places, placeholders, values computed f
 ## The choice
 
 A bundle keeps every old row, as a multiset, in the columns of the run that made it. Workers count each block first, which settles most losses from one column. Then
-they count the hashes that `--diff` counts, one share of them in each pass. What the plan does no longer matters.
+they count the hashes that `--diff` counts, one share of them at a time. What the plan does no longer matters.
 
 | Question | Options | Choice |
 |---|---|---|

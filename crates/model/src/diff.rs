@@ -11,9 +11,6 @@ use crate::schema::{Column, ColumnKind, ColumnType};
 use crate::table::SourceFile;
 use crate::worker_link::Failure;
 
-/// A sample is full at this many rows, or bytes.
-const SAMPLE: (usize, usize) = (10, 16 << 10);
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Diff {
     /// Rows count as often as they come. A changed one is both removed and added.
@@ -43,10 +40,14 @@ pub struct Samples {
 pub struct SampleRows(pub Vec<BTreeMap<String, Option<String>>>);
 
 impl SampleRows {
+    /// It is full at this many rows, or bytes.
+    pub const MOST_ROWS: usize = 10;
+    const MOST_BYTES: usize = 16 << 10;
+
     pub fn is_full(&self) -> bool {
         let cells = self.0.iter().flatten();
         let bytes = cells.map(|(name, value)| name.len() + value.as_ref().map_or(0, String::len));
-        self.0.len() >= SAMPLE.0 || bytes.sum::<usize>() >= SAMPLE.1
+        self.0.len() >= Self::MOST_ROWS || bytes.sum::<usize>() >= Self::MOST_BYTES
     }
 
     fn fill(&mut self, more: Self) {

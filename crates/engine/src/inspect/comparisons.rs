@@ -1,6 +1,7 @@
 //! Finds what a bundle's new rows lack of its held ones: first by each block's count, then row by row.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use rebundle_columnar::{Input, Scan, ScanOptions, scan_schema};
@@ -14,19 +15,18 @@ use rebundle_sources::stores::{read_problem, unless_unreadable};
 use tokio::sync::Semaphore;
 
 use super::files::by_key;
-use super::{lost_rows, rows};
+use super::{Room, lost_rows, rows};
 use crate::task::Stores;
 
-/// It holds about `memory` bytes at most.
 pub async fn of_bundles(
     access: &StoreAccess,
     stores: Arc<Stores>,
-    memory: usize,
+    room: &Room,
     CompareRows { bundles, patience }: CompareRows,
 ) -> anyhow::Result<BTreeMap<String, Difference>> {
-    let memory = u32::try_from(memory).unwrap_or(u32::MAX);
-    let room = Semaphore::new(memory as usize);
-    let comparer = Arc::new(Comparer { access: access.clone(), stores, memory, room });
+    let memory = u32::try_from(room.budget().operators()).unwrap_or(u32::MAX);
+    let (scratch, room) = (room.scratch.clone(), Semaphore::new(memory as usize));
+    let comparer = Arc::new(Comparer { access: access.clone(), stores, memory, room, scratch });
     let compare = |sides: Sides| {
         let comparer = comparer.clone();
         async move {
@@ -51,6 +51,7 @@ struct Comparer {
     memory: u32,
     /// For that many bytes, among all bundles.
     room: Semaphore,
+    scratch: PathBuf,
 }
 
 impl Comparer {
@@ -85,7 +86,11 @@ impl Comparer {
         }
         let wanted = lost_rows::bytes_wanted(sides, kept).min(self.memory.into());
         let room = self.room.acquire_many(wanted as u32).await;
-        let reader = rows::Reader { stores: &self.stores, memory: self.memory as usize };
+        let reader = rows::Reader {
+            stores: &self.stores,
+            memory: self.memory as usize,
+            scratch: &self.scratch,
+        };
         let fault = match lost_rows::find(&reader, sides, kept).await {
             Ok(lost) => return Ok(lost),
             Err(fault) => fault,

@@ -5,7 +5,7 @@
 
 use std::cmp::Ordering;
 use std::iter::zip;
-use std::ops::ControlFlow::{self, Break, Continue};
+use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, new_null_array};
@@ -19,21 +19,15 @@ use rebundle_model::inspection::{KeptRows, Side, Sides};
 use rebundle_model::schema::{Column, ColumnType, Columns};
 use rebundle_model::table::SourceFile;
 
-use super::rows::{BYTES_PER_HASH, Compared, Reader, Share, Surplus};
+use super::rows::{Compared, HELD, NEW, Reader, bytes_per_row, surplus};
+use super::shares::{Row, Shares};
 use crate::Fault;
 use crate::row_checks::Key;
 
-const HELD: i64 = -1;
-const NEW: i64 = 1;
-
-/// The memory that [`find`] takes to read the files only once.
+/// The memory that [`find`] takes to need no scratch disk.
 pub fn bytes_wanted(sides: &Sides, kept: &KeptRows) -> u64 {
     let floats = kept.new.iter().filter(|it| rounding(&it.ty).is_some()).count();
     sides.files().map(|it| it.rows).sum::<u64>() * bytes_per_row(floats)
-}
-
-fn bytes_per_row(floats: usize) -> u64 {
-    2 * BYTES_PER_HASH + 8 * floats as u64
 }
 
 /// The block of such a row. In a table without blocks, that is 0.
@@ -71,11 +65,11 @@ struct Search<'a> {
     kept: &'a KeptRows,
 }
 
-/// One row, whose `hash` leaves out the values of its floats.
-struct Row<'a> {
-    block: u64,
-    hash: u128,
-    floats: &'a [f64],
+/// The held rows and the new ones, each with its block as its place.
+enum Dealt<'a> {
+    Shares([Shares<'a>; 2]),
+    /// A value in this block cannot have the new type.
+    Lost(u64),
 }
 
 /// How rows are read: the columns at the places `hashed`, and those at the others as floats.
@@ -85,24 +79,18 @@ struct View {
     compared: Compared,
 }
 
-impl Search<'_> {
+impl<'a> Search<'a> {
     async fn exactly(&self, bytes: u64) -> Result<Option<u64>, Fault> {
-        let view = self.view(|_| false)?;
-        for share in Share::all(bytes, self.reader.memory) {
-            let mut surplus = Surplus::default();
-            for side in [HELD, NEW] {
-                let add = |row: Row| {
-                    *surplus.entry(row.hash).or_default() += side;
-                    Continue(())
-                };
-                if let Some(lost) = self.each_row(&view, side, share, add).await? {
-                    return Ok(Some(lost));
-                }
-            }
+        let sides = match self.deal(&self.view(|_| false)?, bytes).await? {
+            Dealt::Shares(sides) => sides,
+            Dealt::Lost(block) => return Ok(Some(block)),
+        };
+        for share in 0..sides[0].count() {
+            let surplus = surplus(&sides, share)?;
             if surplus.values().any(|it| *it < 0) {
                 let is_lost =
-                    |row: Row| if surplus[&row.hash] < 0 { Break(row.block) } else { Continue(()) };
-                return self.each_row(&view, HELD, share, is_lost).await;
+                    |row: Row| if surplus[&row.hash] < 0 { Break(row.place) } else { Continue(()) };
+                return sides[0].search(share, is_lost);
             }
         }
         Ok(None)
@@ -114,15 +102,19 @@ impl Search<'_> {
         let view = self.view(|it| rounding(&it.ty).is_some())?;
         let errors = self.kept.new.iter().filter_map(|it| rounding(&it.ty)).collect_vec();
         let most_rows = 2 * self.reader.memory / bytes_per_row(errors.len()) as usize;
-        for share in Share::all(bytes, self.reader.memory) {
+        let sides = match self.deal(&view, bytes).await? {
+            Dealt::Shares(sides) => sides,
+            Dealt::Lost(block) => return Ok(Some(block)),
+        };
+        for share in 0..sides[0].count() {
             let (mut held, mut new, mut room) = (Vec::new(), Vec::new(), most_rows);
-            for (side, rows) in [(HELD, &mut held), (NEW, &mut new)] {
+            for (side, rows) in zip(&sides, [&mut held, &mut new]) {
                 let add = |row: Row| {
-                    rows.push((row.hash, Box::<[f64]>::from(row.floats), row.block));
+                    rows.push((row.hash, Box::<[f64]>::from(row.floats), row.place));
                     room = room.saturating_sub(1);
                     if room == 0 { Break(lost) } else { Continue(()) }
                 };
-                if let Some(lost) = self.each_row(&view, side, share, add).await? {
+                if let Some(lost) = side.search(share, add)? {
                     return Ok(Some(lost));
                 }
                 rows.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| order(&a.1, &b.1, &[])));
@@ -150,13 +142,25 @@ impl Search<'_> {
         Ok(View { hashed, floats, compared: Compared { hasher, schema, signs } })
     }
 
-    /// Shows `visit` those rows of a `side` that count, until it names a block.
-    async fn each_row(
+    async fn deal(&self, view: &View, bytes: u64) -> Result<Dealt<'a>, Fault> {
+        let mut sides = [&self.sides.held, &self.sides.new].map(|side| {
+            let rows = side.files.iter().map(|it| it.rows).sum();
+            self.reader.shares(bytes, rows, view.floats.len())
+        });
+        for (side, shares) in zip([HELD, NEW], &mut sides) {
+            if let Some(block) = self.deal_side(view, side, shares).await? {
+                return Ok(Dealt::Lost(block));
+            }
+        }
+        Ok(Dealt::Shares(sides))
+    }
+
+    /// Adds those rows of a `side` that count. It stops at one that cannot have the new types, and gives its block.
+    async fn deal_side(
         &self,
         view: &View,
         side: i64,
-        share: Share,
-        mut visit: impl FnMut(Row) -> ControlFlow<u64>,
+        shares: &mut Shares<'_>,
     ) -> Result<Option<u64>, Fault> {
         let none = BlockSet::default();
         let (Side { files, block_column }, columns, except) = match side {
@@ -186,7 +190,7 @@ impl Search<'_> {
             let mut own = Vec::new();
             for (at, (hash, block)) in zip(hashes, blocks.as_primitive::<UInt64Type>()).enumerate()
             {
-                if block.is_some_and(|it| except.contains(it)) || !share.has(hash) {
+                if block.is_some_and(|it| except.contains(it)) {
                     continue;
                 }
                 let block = block.unwrap_or(0);
@@ -199,9 +203,7 @@ impl Search<'_> {
                 };
                 own.clear();
                 own.extend(floats.iter().map(value));
-                if let Break(block) = visit(Row { block, hash, floats: &own }) {
-                    return Ok(Some(block));
-                }
+                shares.add(Row { hash, place: block, floats: &own })?;
             }
         }
         Ok(None)

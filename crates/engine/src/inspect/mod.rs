@@ -9,6 +9,7 @@ mod hashes;
 mod import;
 mod lost_rows;
 mod rows;
+mod shares;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -69,7 +70,8 @@ pub(crate) async fn inspect_with(
     room: Room,
     question: Encoded,
 ) -> Result<Encoded, Problem> {
-    let reader = rows::Reader { stores: &stores, memory: room.budget().operators() };
+    let memory = room.budget().operators();
+    let reader = rows::Reader { stores: &stores, memory, scratch: &room.scratch };
     match question.decode()? {
         Inspection::DraftImport(it) => answer(*it, |it| import::draft(&store, it)).await,
         Inspection::CheckImport(it) => answer(*it, |it| import::check(&store, it)).await,
@@ -86,8 +88,7 @@ pub(crate) async fn inspect_with(
             answer(*it, |it| shared_values::first_mismatch(&store, it)).await
         }
         Inspection::CompareRows(it) => {
-            answer(it, |it| comparisons::of_bundles(&store, stores.clone(), reader.memory, it))
-                .await
+            answer(it, |it| comparisons::of_bundles(&store, stores.clone(), &room, it)).await
         }
         Inspection::CheckDecimals(it) => answer(it, |it| digits::check_decimals(&store, it)).await,
         Inspection::FindChecksums(it) => answer(it, |it| counts::checksums(&store, it)).await,

@@ -1,15 +1,16 @@
 //! Tries checks on the rows in a target's files, and counts what two sets of files differ in.
 //!
-//! Where the rows' hashes would not fit in memory, the files are read once for each share of them.
+//! Where the rows' hashes would not fit in memory, they are compared one [share](super::shares) at a time.
 
-use std::collections::HashMap;
-use std::hash::BuildHasher;
+use std::collections::{BTreeSet, HashMap};
+use std::iter::zip;
+use std::ops::ControlFlow::{Break, Continue};
+use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::{DataType, Schema, SchemaRef, UInt64Type};
-use foldhash::quality::FixedState;
 use itertools::Itertools;
 use rebundle_columnar::{Input, Scan, ScanOptions, scan_schema};
 use rebundle_digest::RowHasher;
@@ -20,40 +21,48 @@ use rebundle_model::table::SourceFile;
 use rebundle_model::worker_link::Failure;
 use rebundle_model::{BlockSet, Problem};
 
+use super::shares::{Row, Shares};
 use crate::Fault;
 use crate::check::cells;
 use crate::row_checks::{Fingerprints, Key, RowChecks};
 use crate::task::Stores;
 
 /// What a hash can take in a set that is growing. With a count beside it, twice that.
-pub const BYTES_PER_HASH: u64 = 56;
+const BYTES_PER_HASH: u64 = 56;
+
+pub const HELD: i64 = -1;
+pub const NEW: i64 = 1;
 
 /// How much more often the new rows have each hash than the held ones.
 pub type Surplus = HashMap<u128, i64, foldhash::fast::RandomState>;
 
-#[derive(Clone, Copy)]
-pub struct Share {
-    number: u64,
-    of: u64,
+/// What comparing takes for each row of either side.
+pub fn bytes_per_row(floats: usize) -> u64 {
+    2 * BYTES_PER_HASH + (Shares::row_bytes(floats) + floats * size_of::<f64>()) as u64
 }
 
-impl Share {
-    pub fn all(bytes: u64, memory: usize) -> impl Iterator<Item = Self> {
-        let of = bytes.div_ceil(memory as u64).max(1);
-        (0..of).map(move |number| Self { number, of })
+/// Of one share of the held rows, and the same share of the new ones.
+pub fn surplus([held, new]: &[Shares; 2], share: usize) -> Result<Surplus, Fault> {
+    let mut surplus = Surplus::default();
+    for (rows, side) in [(held, HELD), (new, NEW)] {
+        rows.for_each(share, |row| *surplus.entry(row.hash).or_default() += side)?;
     }
-
-    pub fn has(self, hash: u128) -> bool {
-        self.of == 1 || FixedState::default().hash_one(hash) % self.of == self.number
-    }
+    Ok(surplus)
 }
 
 pub struct Reader<'a> {
     pub stores: &'a Stores,
     pub memory: usize,
+    pub scratch: &'a Path,
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
+    /// For so many `rows`, of work that would take these `bytes` all at once.
+    pub fn shares(&self, bytes: u64, rows: u64, floats: usize) -> Shares<'a> {
+        let count = (bytes as usize).div_ceil(self.memory).max(1);
+        Shares::new(count, rows, floats, self.scratch)
+    }
+
     pub async fn check(&self, question: CheckRows) -> anyhow::Result<Vec<Failure>> {
         let checks = RowChecks::new(&question.checks)?;
         for files in &question.groups {
@@ -80,22 +89,30 @@ impl Reader<'_> {
             read.into_iter().unique_by(|it| it.name()).cloned().collect_vec(),
         ));
 
-        let bytes = rows(files) * checks.keys.len() as u64 * BYTES_PER_HASH;
-        for share in Share::all(bytes, self.memory) {
-            let mut seen = vec![Fingerprints::default(); checks.keys.len()];
+        let bytes =
+            rows(files) * (BYTES_PER_HASH + (checks.keys.len() * Shares::row_bytes(0)) as u64);
+        let mut hashes =
+            checks.keys.iter().map(|_| self.shares(bytes, rows(files), 0)).collect_vec();
+        let (mut scan, mut first) = (self.scan(files, &schema)?, 0);
+        while let Some(read) = scan.next().await? {
+            let batch = within(read.batch, repeats_in.as_ref())?;
+            if let Some(failure) = checks.test(&batch).await? {
+                return Ok(Some(failure));
+            }
+            for (key, shares) in zip(&checks.keys, &mut hashes) {
+                add_numbered(shares, key.hashes(&batch)?, first)?;
+            }
+            first += batch.num_rows() as u64;
+        }
+        for (key, shares) in zip(&checks.keys, &hashes) {
+            let Some(mut row) = first_repeat(shares)? else { continue };
             let mut scan = self.scan(files, &schema)?;
-            while let Some(read) = scan.next().await? {
+            loop {
+                let read = scan.next().await?.expect("the files had that row");
                 let batch = within(read.batch, repeats_in.as_ref())?;
-                if share.number == 0
-                    && let Some(failure) = checks.test(&batch).await?
-                {
-                    return Ok(Some(failure));
-                }
-                for (key, seen) in checks.keys.iter().zip(&mut seen) {
-                    let is_repeat = |hash| share.has(hash) && !seen.insert(hash);
-                    if let Some(row) = key.hashes(&batch)?.into_iter().position(is_repeat) {
-                        return key.repeated(&batch, row).map(Some);
-                    }
+                match row.checked_sub(batch.num_rows() as u64) {
+                    Some(later) => row = later,
+                    None => return key.repeated(&batch, row as usize).map(Some),
                 }
             }
         }
@@ -132,60 +149,123 @@ impl Reader<'_> {
         let DiffRows { held, new, samples_added, samples_removed, .. } = question;
         let Key { hasher, schema } = Key::of(columns)?;
         let all = Compared { hasher, schema, signs };
-        for share in Share::all((rows(held) + rows(new)) * 2 * BYTES_PER_HASH, self.memory) {
-            let mut surplus = Surplus::default();
-            for (files, sign) in [(held, -1), (new, 1)] {
-                let mut scan = self.scan(files, &all.schema)?;
-                while let Some(read) = scan.next().await? {
-                    let hashes = all.hashes(&read.batch, sign).into_iter();
-                    for hash in hashes.filter(|it| share.has(*it)) {
-                        *surplus.entry(hash).or_default() += sign;
-                    }
-                }
-            }
-            for (files, sign, count, sample, is_wanted) in [
-                (held, -1, &mut diff.removed, &mut diff.samples.removed, samples_removed),
-                (new, 1, &mut diff.added, &mut diff.samples.added, samples_added),
-            ] {
-                let more: i64 = surplus.values().map(|it| (it * sign).max(0)).sum();
-                *count += more.unsigned_abs();
-                if more > 0 && *is_wanted {
-                    self.sample(files, &all, (&mut surplus, sign), sample).await?;
-                }
-            }
+        let bytes = (rows(held) + rows(new)) * bytes_per_row(0);
+        let sides =
+            [self.deal(held, &all, HELD, bytes).await?, self.deal(new, &all, NEW, bytes).await?];
+        let (mut removed, mut added) = (Unmatched::default(), Unmatched::default());
+        for share in 0..sides[0].count() {
+            let mut surplus = surplus(&sides, share)?;
+            removed.add(&sides[0], share, &mut surplus, HELD)?;
+            added.add(&sides[1], share, &mut surplus, NEW)?;
+        }
+        (diff.removed, diff.added) = (removed.count, added.count);
+        if *samples_removed {
+            diff.samples.removed = self.sample(held, &all.schema, removed.first).await?;
+        }
+        if *samples_added {
+            diff.samples.added = self.sample(new, &all.schema, added.first).await?;
         }
         Ok(())
     }
 
-    /// Takes rows whose surplus has this sign, and uses that up.
-    async fn sample(
+    async fn deal(
         &self,
         files: &[SourceFile],
         all: &Compared,
-        (surplus, sign): (&mut Surplus, i64),
-        sample: &mut SampleRows,
-    ) -> Result<(), Fault> {
-        let mut scan = self.scan(files, &all.schema)?;
+        side: i64,
+        bytes: u64,
+    ) -> Result<Shares<'a>, Fault> {
+        let mut shares = self.shares(bytes, rows(files), 0);
+        let (mut scan, mut first) = (self.scan(files, &all.schema)?, 0);
         while let Some(read) = scan.next().await? {
-            for (row, hash) in all.hashes(&read.batch, sign).iter().enumerate() {
-                let Some(left) = surplus.get_mut(hash).filter(|it| **it * sign > 0) else {
-                    continue;
-                };
-                if sample.is_full() {
-                    return Ok(());
-                }
-                *left -= sign;
-                let names = all.schema.fields().iter().map(|it| it.name().clone());
-                sample.0.push(names.zip(cells(&read.batch, row)?).collect());
-            }
+            add_numbered(&mut shares, all.hashes(&read.batch, side), first)?;
+            first += read.batch.num_rows() as u64;
         }
-        Ok(())
+        Ok(shares)
+    }
+
+    /// The rows with these `numbers`, or as many as a sample takes.
+    async fn sample(
+        &self,
+        files: &[SourceFile],
+        schema: &SchemaRef,
+        numbers: BTreeSet<u64>,
+    ) -> Result<SampleRows, Fault> {
+        let mut sample = SampleRows::default();
+        let Some(&last) = numbers.last() else { return Ok(sample) };
+        let (mut scan, mut first) = (self.scan(files, schema)?, 0);
+        while first <= last
+            && let Some(read) = scan.next().await?
+        {
+            let end = first + read.batch.num_rows() as u64;
+            for number in numbers.range(first..end) {
+                let names = schema.fields().iter().map(|it| it.name().clone());
+                sample.0.push(names.zip(cells(&read.batch, (number - first) as usize)?).collect());
+                if sample.is_full() {
+                    return Ok(sample);
+                }
+            }
+            first = end;
+        }
+        Ok(sample)
     }
 
     pub fn scan(&self, files: &[SourceFile], schema: &SchemaRef) -> Result<Scan, Problem> {
         let store = self.stores.data()?;
         let input = |file: &SourceFile| Input { store: Arc::clone(&store), file: file.clone() };
         Ok(Scan::start(files.iter().map(input).collect(), ScanOptions::new(Arc::clone(schema))))
+    }
+}
+
+fn add_numbered(shares: &mut Shares, hashes: Vec<u128>, first: u64) -> Result<(), Fault> {
+    zip(hashes, first..).try_for_each(|(hash, place)| shares.add(Row { hash, place, floats: &[] }))
+}
+
+/// The number of the first row that has the hash of an earlier one.
+fn first_repeat(shares: &Shares) -> Result<Option<u64>, Fault> {
+    let mut seen = Fingerprints::default();
+    let firsts = (0..shares.count()).map(|share| {
+        seen.clear();
+        shares.search(
+            share,
+            |row| if seen.insert(row.hash) { Continue(()) } else { Break(row.place) },
+        )
+    });
+    firsts.process_results(|it| it.flatten().min())
+}
+
+/// The rows of one side that the other lacks.
+#[derive(Default)]
+struct Unmatched {
+    count: u64,
+    /// The numbers of as many as a sample has.
+    first: BTreeSet<u64>,
+}
+
+impl Unmatched {
+    /// Takes those of one share, and uses up their surplus.
+    fn add(
+        &mut self,
+        rows: &Shares,
+        share: usize,
+        surplus: &mut Surplus,
+        side: i64,
+    ) -> Result<(), Fault> {
+        let count: u64 = surplus.values().map(|it| (it * side).max(0).unsigned_abs()).sum();
+        self.count += count;
+        let mut wanted = count.min(SampleRows::MOST_ROWS as u64);
+        rows.search(share, |row| {
+            if wanted == 0 {
+                return Break(());
+            }
+            if let Some(left) = surplus.get_mut(&row.hash).filter(|it| **it * side > 0) {
+                (*left, wanted) = (*left - side, wanted - 1);
+                self.first.insert(row.place);
+            }
+            Continue(())
+        })?;
+        self.first = self.first.iter().copied().take(SampleRows::MOST_ROWS).collect();
+        Ok(())
     }
 }
 
@@ -203,7 +283,7 @@ impl Compared {
         let mut hashes = self.hasher.hash(batch.columns());
         for (row, hash) in hashes.iter_mut().enumerate() {
             let differs = |path: &Vec<usize>| has_top_bit(batch.column(path[0]), &path[1..], row);
-            *hash ^= u128::from(side < 0 && self.signs.iter().any(differs));
+            *hash ^= u128::from(side == HELD && self.signs.iter().any(differs));
         }
         hashes
     }

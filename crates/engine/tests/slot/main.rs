@@ -4,6 +4,7 @@ mod absent;
 mod apart;
 mod backlog;
 mod check;
+mod comparisons;
 mod control;
 mod cross_bundle;
 mod data;
