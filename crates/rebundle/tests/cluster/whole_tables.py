@@ -43,6 +43,9 @@ LARGE = {
     "long_prices": f"FROM ({LONG}) ORDER BY minute",
     "unsorted_prices": f"FROM ({LONG}) ORDER BY token",
     "unbounded_prices": f"FROM ({LONG}) ORDER BY minute",
+    # Some times are placeholders, which nanoseconds cannot hold.
+    "endless_prices": f"""SELECT * REPLACE (if(price = 4000, '9999-12-31', minute) AS minute)
+        FROM (FROM ({LONG}) t(token, minute, price) ORDER BY minute)""",
     # Too many keys for an opening.
     "holdings": """SELECT (i * 7 % 150001)::BIGINT AS holder, (i // 100)::UBIGINT AS height,
         'held ' || i AS label FROM range(400000) t(i)""",

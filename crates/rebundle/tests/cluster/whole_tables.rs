@@ -202,6 +202,15 @@ fn a_side_that_is_read_by_the_period_gives_the_rows_of_one_query() {
 }
 
 #[test]
+fn times_that_a_side_leaves_out_need_not_fit_its_key() {
+    let cluster = Cluster::start("--workers 1 --slots 2 --slot-memory 128MiB");
+    let cluster = with_tables_on(cluster, &["moves"], &["endless_prices"]);
+    let join = ", p.price from moves m join (select * from endless_prices where price <> 4000) p \
+                on p.token = m.token and p.minute::timestamp(9) = date_trunc('minute', m.time)::timestamp(9)";
+    agree_with_duckdb(&cluster, &[(Rows, join)]);
+}
+
+#[test]
 fn a_side_whose_ties_are_broken_keeps_the_order_that_it_asks_for() {
     let cluster = with_tables(&["moves"], &["quotes"]);
     let sides = [

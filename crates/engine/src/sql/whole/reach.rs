@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow::array::{ArrayRef, BooleanBufferBuilder, Int64Array, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -91,6 +91,24 @@ impl Reach {
         )
     }
 
+    /// A value whose key cannot be computed passes. The side's own filters then drop it, or it fails there.
+    fn may_be_at(&self, values: ArrayRef, wanted: Times) -> BooleanBuffer {
+        let (mut passed, mut parts) = (BooleanBufferBuilder::new(values.len()), vec![values]);
+        while let Some(part) = parts.pop() {
+            match (self.times(Arc::clone(&part)), part.len() / 2) {
+                (Ok(times), _) => {
+                    let is_wanted = |at: usize| (wanted.0..=wanted.1).contains(&times.values()[at]);
+                    passed.append_buffer(&BooleanBuffer::collect_bool(times.len(), is_wanted));
+                }
+                (Err(_), 0) => passed.append_n(part.len(), true),
+                (Err(_), half) => {
+                    parts.extend([part.slice(half, part.len() - half), part.slice(0, half)]);
+                }
+            }
+        }
+        passed.finish()
+    }
+
     /// Its `shape` with only the rows of the `wanted` times, all of which are in these `files`.
     pub fn only(&self, shape: &Shape, wanted: Times, files: Arc<[usize]>) -> Result<Shape> {
         let reach = self.clone();
@@ -100,11 +118,7 @@ impl Reach {
             times.is_some_and(|it| !it.overlaps(wanted))
         });
         let reach = self.clone();
-        let test = move |values| {
-            let times = reach.times(values).map_err(|error| error.to_string())?;
-            let is_wanted = |at: usize| (wanted.0..=wanted.1).contains(&times.values()[at]);
-            Ok(BooleanBuffer::collect_bool(times.len(), is_wanted))
-        };
+        let test = move |values| Ok(reach.may_be_at(values, wanted));
         let predicates = vec![ColumnPredicate::new(Arc::clone(self.column()), test)];
         let rows = Pushdown { predicates, prune: Some(prune), ..Pushdown::default() };
         let subset = Subset { files, rows };
