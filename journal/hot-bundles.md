@@ -64,5 +64,5 @@ No slot was killed, so [its budget](slot-memory.md) was left as it is.
 
 **Not built:** taking the costliest ordinary bundle while hot ones are at a cap. It needs a third end to a scan's order, and leaves the catalog waiting for large ordinary bundles instead.
 
-**Still open:** if a file is not sorted by block, or is one row group, each piece may read all of it. The listing does not say which files are so. It does show
-[files that overlap](bugs/pieces-read-overlapping-files-again.md).
+**Still open:** if an unsorted file is one row group, each piece may read all of it. The listing does show [files that overlap](bugs/pieces-read-overlapping-files-again.md),
+and [row groups that do](bugs/pieces-read-an-unsorted-file-again.md).

@@ -12,4 +12,4 @@
 
 **Cost:** Such a bundle is read once for the row-wise runs, and once for the others. Overlapping files that are each sorted lose their pieces too.
 
-**Still open:** One unsorted file is read by each piece. One of 1.2 GB took 76 s on that store, against 41. An import would have to record its order.
+One unsorted file was [mended later](pieces-read-an-unsorted-file-again.md).

@@ -179,6 +179,10 @@ pub struct Origin {
     /// It is among [`Listing::unordered_blocks`] by its looks, but its importer listed it in that place.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_in_order: bool,
+    /// It is large, and its statistics show that many row groups have rows of the same blocks. To read some
+    /// of its blocks is then to read most of it. Releases before 0.9.0 did not look.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_shuffled: bool,
     /// Set for each file of an Iceberg or Delta snapshot, and for no other.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub projection: Option<Box<Projection>>,

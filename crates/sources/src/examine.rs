@@ -167,6 +167,7 @@ async fn one(
         block_column: block_column.clone(),
         stated: footer.block_bounds(block_column),
         held,
+        is_shuffled: footer.shuffles_blocks(block_column),
         counts: Some(counts),
         blank: names.filter(|it| footer.is_blank(it)).cloned().collect(),
         read_as: known::read_as(&columns),

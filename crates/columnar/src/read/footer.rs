@@ -227,6 +227,16 @@ impl Footer {
             })?
     }
 
+    /// Whether its statistics show that an ordinary block may be in several row groups. Two of a sorted
+    /// file share only the block where they meet.
+    pub fn shuffles_blocks(&self, column: &str) -> bool {
+        let steps = |it: BlockRange| u128::from(it.end - it.start - 1);
+        let groups =
+            (0..self.metadata.num_row_groups()).flat_map(|it| self.group_bounds(it, column));
+        self.block_bounds(column)
+            .is_some_and(|all| groups.map(steps).sum::<u128>() > steps(all) * 3 / 2)
+    }
+
     /// As [`Self::block_bounds`], for one row group.
     pub(crate) fn group_bounds(&self, group: usize, column: &str) -> Option<BlockRange> {
         let ty = crate::types::scan_type(self.schema.field_with_name(column).ok()?.data_type());

@@ -339,3 +339,19 @@ async fn a_short_page_of_deltas_takes_no_room_for_a_full_batch() {
     assert_eq!(read.columns(), batch.columns());
     assert!(read.get_array_memory_size() < 1000, "{}", read.get_array_memory_size());
 }
+
+#[test]
+fn a_footer_shows_whether_row_groups_share_their_blocks() {
+    let shuffles = |block: fn(i64) -> i64| {
+        let blocks: ArrayRef = Arc::new(Int64Array::from_iter_values((0..4000).map(block)));
+        let properties = WriterProperties::builder().set_max_row_group_row_count(Some(500));
+        let file = stock_file(
+            &RecordBatch::try_from_iter([("block", blocks)]).unwrap(),
+            properties.build(),
+        );
+        Footer::parse("file", &file, file.len() as u64).unwrap().shuffles_blocks("block")
+    };
+    assert!(shuffles(|row| row * 7919 % 1000) && shuffles(|row| row % 2000 / 2));
+    assert!(!shuffles(|row| row / 4) && !shuffles(|row| 1000 - row / 4));
+    assert!(!shuffles(|row| row / 2000) && !shuffles(|_| 5));
+}

@@ -71,6 +71,9 @@ pub struct FileFacts {
     /// From its lowest block to its highest, as its statistics have them, and as its rows do.
     pub stated: Option<BlockRange>,
     pub held: Option<BlockRange>,
+    /// As in [`Origin`](crate::table::Origin::is_shuffled), whatever its size.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_shuffled: bool,
     /// None for one of many unsorted shards, which then has no facts of its rows either.
     #[schema(value_type = Option<Object>)]
     pub counts: Option<RowCounts>,

@@ -16,7 +16,7 @@ use crate::run::Run;
 const LEAST_PIECE_WEIGHT: f64 = 256e6;
 /// A piece need be no smaller than this part of the work that is left for each slot.
 const PART_OF_REST: f64 = 1.0 / 16.0;
-/// Each piece may have to read all of a file that is not sorted by block.
+/// Each piece may have to read all of a file that is not known to be unsorted.
 const MOST_PIECES: u64 = 16;
 
 impl Run {
@@ -30,7 +30,7 @@ impl Run {
             && !self.needs_whole_bundles()
             && !may_have_memos
             // Each piece would read all of them for its own blocks.
-            && (self.is_row_wise() || !inputs(self).has_overlapping_files(bundle))
+            && (self.is_row_wise() || !inputs(self).has_scattered_blocks(bundle))
     }
 
     /// The few bundles of a small run may all be hot.

@@ -282,11 +282,13 @@ impl Inputs {
         self.all_files(bundle).any(|file| file.rows > 0)
     }
 
-    /// Whether many of its blocks are spread over several files of a source, as a warehouse exports them.
-    pub fn has_overlapping_files(&self, bundle: BundleId) -> bool {
+    /// Whether many of its blocks are spread over several files of a source, as a warehouse exports them,
+    /// or over the row groups of one.
+    pub fn has_scattered_blocks(&self, bundle: BundleId) -> bool {
         self.sources.iter().any(|source| {
-            let files = source.files(bundle).filter(|file| file.rows > 0);
-            files.map(|file| width_in(bundle, file)).sum::<u64>() > BUNDLE_BLOCKS * 3 / 2
+            let files = || source.files(bundle).filter(|file| file.rows > 0);
+            files().any(|file| file.origin.is_shuffled)
+                || files().map(|file| width_in(bundle, file)).sum::<u64>() > BUNDLE_BLOCKS * 3 / 2
         })
     }
 

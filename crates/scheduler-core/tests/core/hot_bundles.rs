@@ -56,13 +56,24 @@ fn files_that_overlap_are_cut_by_rows_but_not_by_blocks_which_would_read_each_ag
         let mut world = world(Config::default());
         let blocks = |start: u64| BlockRange { start, end: (start + width).min(first + 1000) };
         world.import_in_files(HOT, &[0, 1, 2, 3].map(|file| blocks(first + file * step)));
-        run(&mut world, &[Ask::new("rows"), Ask::new("blocks").split(Splitting::Blocks)]);
-        let first_span = |run: &str| {
-            let has_it = |task: &&Task| task.jobs.iter().any(|job| job.run.to_string() == run);
-            hot_tasks(&world).into_iter().find(has_it).unwrap().span.len()
-        };
-        assert_eq!(["rows", "blocks"].map(first_span), spans);
+        assert_eq!(first_spans(world), spans);
     }
+}
+
+#[test]
+fn a_file_that_is_not_sorted_is_cut_by_rows_but_not_by_blocks() {
+    let mut world = world(Config::default());
+    world.import_shuffled(HOT);
+    assert_eq!(first_spans(world), [262_500, 1000]);
+}
+
+/// Of the hot bundle, for a row-wise function and for one of whole blocks.
+fn first_spans(mut world: World) -> [u64; 2] {
+    run(&mut world, &[Ask::new("rows"), Ask::new("blocks").split(Splitting::Blocks)]);
+    ["rows", "blocks"].map(|run| {
+        let has_it = |task: &&Task| task.jobs.iter().any(|job| job.run.to_string() == run);
+        hot_tasks(&world).into_iter().find(has_it).unwrap().span.len()
+    })
 }
 
 #[test]

@@ -9,6 +9,9 @@ use crate::known::Examined;
 use crate::stores::footer;
 use crate::{File, Survey, blocks, checksums, names};
 
+/// The order of a smaller file is not recorded, since few pieces of a hot bundle would read it.
+const LEAST_SHUFFLED_BYTES: u64 = 128 << 20;
+
 /// Its blocks run from the lowest in the file to the highest. A local file has no bucket yet.
 pub async fn inspect(
     found: Found,
@@ -45,9 +48,11 @@ pub(super) async fn inspect_unless(
     // A snapshot is its files' manifest.
     (origin.name, origin.is_counted) =
         (is_local.then(|| path.clone()), origin.projection.is_some());
+    let is_large = input.file.bytes >= LEAST_SHUFFLED_BYTES;
     if let Some(examined) = examined {
         let FileFacts { rows, footer_crc, chunk_crcs, stated, held, counts, .. } = &*examined.facts;
         (input.file.rows, input.file.footer_crc) = (*rows, Some(*footer_crc));
+        input.file.origin.is_shuffled = is_large && examined.facts.is_shuffled;
         if is_local {
             input.file.origin.chunk_crcs.clone_from(chunk_crcs);
         }
@@ -61,6 +66,7 @@ pub(super) async fn inspect_unless(
     let footer = footer(&input).await.map_err(naming)?;
     let schema = blocks::check_column(footer.schema(), &block_column).map_err(naming)?;
     (input.file.rows, input.file.footer_crc) = (footer.rows(), Some(footer.crc()));
+    input.file.origin.is_shuffled = is_large && footer.shuffles_blocks(&block_column);
     checksums::inherit(&mut input.file, recorded.as_ref());
     // A local file is near, and its owner can still mend it, so all of it is decoded.
     let mut columns = rebundle_columnar::unify([(&*key, &*schema)]).map_err(naming)?;

@@ -9,7 +9,7 @@ use rebundle_model::api::tables::{Import, Partition, TableContent};
 use rebundle_model::plan::{Function, Language, Splitting};
 use rebundle_model::schema::{Column, ColumnType, SourceColumn};
 use rebundle_model::slot_link::{Checked, PythonFacts};
-use rebundle_model::table::{Listing, SourceFile};
+use rebundle_model::table::{Listing, Origin, SourceFile};
 use rebundle_model::{BlockRange, BundleId, Problem, TableId, UnixMillis};
 use rebundle_scheduler_core::{
     Answer, CallId, CheckedRun, Command, Event, Order, Submission, Submitted, stored,
@@ -91,7 +91,7 @@ impl World {
             bytes: rows * ROW_BYTES,
             rows: *rows,
             footer_crc: None,
-            origin: Default::default(),
+            origin: Origin { is_shuffled: self.shuffled == Some(bundle), ..Default::default() },
             etag: if self.rewritten.contains(&bundle) { "new" } else { "etag" }.into(),
             blocks: BundleId(bundle).blocks(),
         };
@@ -147,6 +147,12 @@ impl World {
     /// Likewise, but the bundle's rows are then in equal files of these blocks.
     pub fn import_in_files(&mut self, bundle: u64, blocks: &[BlockRange]) {
         self.parts.insert(bundle, blocks.to_vec());
+        self.import_again(bundle);
+    }
+
+    /// Likewise, in one file that is not sorted by block.
+    pub fn import_shuffled(&mut self, bundle: u64) {
+        self.shuffled = Some(bundle);
         self.import_again(bundle);
     }
 

@@ -110,6 +110,8 @@ pub struct World {
     rewritten: Vec<u64>,
     /// The blocks of each file, for the bundles that have several.
     parts: BTreeMap<u64, Vec<BlockRange>>,
+    /// The bundle whose file is not sorted by block.
+    shuffled: Option<u64>,
     catalog: Catalog,
     epoch: Epoch,
     serial: u64,
@@ -162,6 +164,7 @@ impl World {
             rows,
             rewritten: Vec::new(),
             parts: BTreeMap::new(),
+            shuffled: None,
             catalog: Catalog::recover(catalog_config, &Store::new()).unwrap(),
             epoch: Epoch(1),
             serial: 0,
