@@ -134,6 +134,8 @@ A long frame is copied for each batch, so its time is quadratic.
 a running distinct count of a million hashes or 1.5 million addresses, and the median of 10 million integers. Their sizes count spare room. A set may now take all 312 MiB, and a list half.
 So the median of 8 million decimals above can get its slot killed again. A `lead` of 1.3 million hashes, which fitted before, is still refused; at 1.6 million it never fitted.
 
+The caps have since given way to [asking for room](asking-for-room.md).
+
 ## Still open
 
 With its pool of 236 MiB full, that shared task has 410 MiB of data. The rest was not traced. It includes decoded pages, a step's rows, plans, freed pages, and the buffers of 73 sockets.

@@ -10,5 +10,4 @@
 
 **Test:** `a_distinct_count_beside_a_first_value_spills`
 
-**Cost:** Eight more bytes a row in those sorts. Beside a list or another pick, the values must still fit:
-`known_issue_a_distinct_count_beside_a_last_value_spills`.
+**Cost:** Eight more bytes a row in those sorts. Beside a list, `nth_value` or `any_value`, the values must still fit.

@@ -24,6 +24,11 @@ pub enum Error {
     Unverified { key: String, import: rebundle_model::TableName },
     #[error("{key} is too large to stream: {reason}")]
     TooLarge { key: String, reason: String },
+    /// It may fit in a process that holds less.
+    #[error(
+        "{key} does not fit in the memory that is left: {reason}; rewrite it with smaller pages"
+    )]
+    NoRoom { key: String, reason: String },
     /// This machine's disk is at fault, and not the file.
     #[error("{key} is too large to hold, and scratch disk failed: {reason}")]
     Scratch { key: String, reason: String },

@@ -38,12 +38,16 @@ pub struct Limits {
     pub read_ahead: usize,
 }
 
+/// Whether the process can take so many more bytes.
+pub(crate) type HasRoom = fn(usize) -> bool;
+
 /// By default, requests run on their caller's runtime and there is nothing to borrow.
 #[derive(Clone, Default)]
 pub struct Io {
     runtime: Option<Handle>,
     pub(crate) cache: Option<Cache>,
     pub(crate) racer: Arc<Racer>,
+    pub(crate) has_room: Option<HasRoom>,
     pool: watch::Sender<Pool>,
 }
 
@@ -126,6 +130,11 @@ impl Io {
     /// Scans then read through it. An inspection has none, since it asks what the store holds.
     pub fn with_cache(self, cache: Option<Cache>) -> Self {
         Self { cache, ..self }
+    }
+
+    /// Scans then ask it before they take a large page whole, and fail if there is no room.
+    pub fn asking(self, has_room: fn(usize) -> bool) -> Self {
+        Self { has_room: Some(has_room), ..self }
     }
 
     /// What is held beyond them is not taken back. [`Self::room`] waits for it to leave.

@@ -20,6 +20,8 @@ const INLINE_BYTES: usize = 12;
 pub enum Scale {
     /// A tight copy in memory.
     Memory,
+    /// A copy that shares them with the original.
+    Shared,
     /// A file, before encoding.
     File,
 }
@@ -55,6 +57,7 @@ fn weigh(array: &dyn Array, rows: Range<usize>, scale: Scale) -> usize {
             Scale::Memory => {
                 16 * rows.len() + lengths.filter(|it| *it > INLINE_BYTES).sum::<usize>()
             }
+            Scale::Shared => 16 * rows.len(),
             Scale::File => 4 * rows.len() + lengths.sum::<usize>(),
         }
     };

@@ -101,6 +101,7 @@ impl From<rebundle_columnar::Error> for Fault {
             }
             Error::Output(problem) => return problem.into(),
             Error::Scratch { .. } => return Self::scratch(error),
+            Error::NoRoom { .. } => return Self::Memory(error.to_string()),
             Error::Changed { .. } => "a source file has changed or gone",
             Error::Denied { .. } => "the store cannot read a source file",
             Error::Corrupt { .. } => "a source file is damaged",

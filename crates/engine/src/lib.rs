@@ -26,4 +26,5 @@ pub use function::{Batches, Call, Function, Input, Printer, Route};
 pub use inspect::{Room, inspect};
 pub use rebundle_sql::bind_checks;
 pub use slot::{CHECKPOINT_INTERVAL, run, serve, serve_guarded};
+pub use sql::run_frugally;
 pub use step_cache::StepCache;

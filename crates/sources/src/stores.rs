@@ -140,7 +140,7 @@ pub(crate) fn as_problem(error: anyhow::Error) -> Problem {
 
 pub fn read_problem(error: rebundle_columnar::Error) -> Problem {
     use rebundle_columnar::Error::{
-        Changed, Corrupt, Denied, Output, Scratch, Store, TooLarge, Unverified,
+        Changed, Corrupt, Denied, NoRoom, Output, Scratch, Store, TooLarge, Unverified,
     };
     match error {
         Store { source, .. } => store_problem(source),
@@ -148,7 +148,7 @@ pub fn read_problem(error: rebundle_columnar::Error) -> Problem {
             .hint("`rebundle verify` names a target's damaged bundles; import a source again"),
         Denied { .. } => Problem::conflict(error.to_string())
             .hint("mend the store. If it has lost the file, import a source again, or `rebundle verify` a target"),
-        Corrupt { .. } | TooLarge { .. } | Scratch { .. } | Unverified { .. } | Output(_) => {
+        Corrupt { .. } | TooLarge { .. } | NoRoom { .. } | Scratch { .. } | Unverified { .. } | Output(_) => {
             Problem::invalid(error.to_string())
         }
     }

@@ -22,8 +22,8 @@ mod walk;
 
 pub use errors::{duplicate, problem};
 pub use exact::{
-    LISTING, Length, PICKING, Unspilled, always_has_one_order, canonical, canonical_keys,
-    holds_all, keep_places, key_at, settle, try_calls, with_as_of_ties, with_plain_keys,
+    LISTING, Length, PICKING, always_has_one_order, canonical, canonical_keys, holds_all,
+    keep_places, key_at, settle, try_calls, with_as_of_ties, with_plain_keys,
 };
 pub use meetings::meetings;
 pub use outline::outline;

@@ -127,6 +127,11 @@ impl ChunkBytes {
         &self.object.key
     }
 
+    /// Whether only a part of it is held at a time.
+    pub fn is_in_windows(&self) -> bool {
+        self.unrequested.is_some()
+    }
+
     pub fn remaining(&self) -> u64 {
         self.remaining
     }
@@ -160,6 +165,15 @@ impl ChunkBytes {
                 joined.into()
             }
         }
+    }
+
+    /// Takes at least one of the next `most` bytes, without a copy.
+    pub async fn take(&mut self, most: usize) -> Result<Bytes, Error> {
+        self.wait_for(1).await?;
+        let mut bytes = self.peek(1);
+        bytes.truncate(most);
+        self.advance(bytes.len());
+        Ok(bytes)
     }
 
     /// Passes over the next `count` bytes, which must be here.

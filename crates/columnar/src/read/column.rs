@@ -24,6 +24,7 @@ use super::selection::{Selection, extent};
 use super::spill::SpillFile;
 use super::stock::StockDecoder;
 use crate::Error;
+use crate::io::HasRoom;
 use crate::types::{cast_stored, reversed, scan_type};
 
 /// Until they have been decoded, values of no fixed width are taken to be at least this wide.
@@ -37,6 +38,7 @@ pub(super) struct Limits {
     pub leaf_bytes: usize,
     /// Whether [`ColumnReader::spill`] is to come.
     pub spills: bool,
+    pub has_room: HasRoom,
 }
 
 /// Rows are numbered within the row group. Dropping one of its futures loses nothing.
@@ -86,7 +88,8 @@ impl ColumnReader {
         let outputs = outputs.iter().cloned().map(output).collect();
         let mut pages = leaves.clone().zip(chunks).peekable();
         let row = pages.peek().and_then(|it| it.1.cut.as_ref()).map_or(0, |it| it.first_row);
-        let mut pages = pages.map(|(leaf, bytes)| Pages::new(bytes, metadata.column(leaf)));
+        let mut pages =
+            pages.map(|(leaf, bytes)| Pages::new(bytes, metadata.column(leaf), limits.has_room));
         let decoder = if is_flat {
             let pages = pages.next().expect("a column has a leaf");
             Decoder::Flat(Box::new(FlatDecoder::new(pages, ty, limits.step_rows)))

@@ -53,6 +53,7 @@ impl GroupReader {
             step_rows: options.batch_rows.clamp(1, STEP_ROWS),
             leaf_bytes: (options.memory / 2).min(MAX_BATCH_BYTES) / 2 / chunks.len().max(1),
             spills: group.spills,
+            has_room: options.io.has_room.unwrap_or(|_| true),
         };
         let (mut chunks, demand) = (chunks.into_iter(), group.demand);
         let reader = |column| {

@@ -5,16 +5,28 @@
 //! one load, one shuffle and one store, and what that writes too much is written over by the next.
 
 pub(super) mod hadoop;
+mod stream;
 mod window;
 
 use std::hint::select_unpredictable as pick;
 
+pub(super) use self::stream::SnappyReader;
 use self::window::{BLOCK, Block, Kernel, Window};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Format {
     Lz4,
     Snappy,
+    /// As many of its elements as are whole and fit, `after` so many bytes of earlier output.
+    SnappyElements {
+        after: usize,
+    },
+}
+
+/// How much input was left, and where the output ends.
+struct Stop {
+    unread: usize,
+    end: usize,
 }
 
 /// What [`decompress`] needs of its output beyond the bytes that it gives.
@@ -22,22 +34,27 @@ pub(super) const SPARE_BYTES: usize = BLOCK;
 
 /// Fills all of `out` but its spare bytes. None if `input` is damaged, or is of another size.
 pub(super) fn decompress(format: Format, input: &[u8], out: &mut [u8]) -> Option<()> {
-    Kernel::all().next().expect("one runs anywhere").run(format, input, out)
+    Kernel::best().run(format, input, out).map(drop)
 }
 
 #[inline(always)]
 fn decode(
     format: Format,
-    input: &[u8],
+    mut input: &[u8],
     out: &mut [u8],
     repeat: impl Fn(&Block, usize) -> Block,
-) -> Option<()> {
-    let mut out = Window::new(out, repeat)?;
-    match format {
-        Format::Lz4 => lz4(input, &mut out)?,
-        Format::Snappy => snappy(input, &mut out)?,
-    }
-    (out.room() == 0).then_some(())
+) -> Option<Stop> {
+    let (is_whole, after) = match format {
+        Format::Lz4 | Format::Snappy => (true, 0),
+        Format::SnappyElements { after } => (false, after),
+    };
+    let mut out = Window::new(out, after, repeat)?;
+    let unread = match format {
+        Format::Lz4 => lz4(input, &mut out).map(|()| 0)?,
+        _ if is_whole && snappy_size(&mut input)? != out.room() => return None,
+        _ => snappy(input, &mut out),
+    };
+    (!is_whole || (unread, out.room()) == (0, 0)).then_some(Stop { unread, end: out.end() })
 }
 
 #[inline(always)]
@@ -96,12 +113,15 @@ static TAGS: [Tag; 256] = {
     tags
 };
 
-#[inline(always)]
-fn snappy(mut input: &[u8], out: &mut Window<impl Fn(&Block, usize) -> Block>) -> Option<()> {
+/// Takes the header, which says how many bytes the elements give.
+fn snappy_size(input: &mut &[u8]) -> Option<usize> {
     let header = input.split_off(..=input.iter().take(5).position(|byte| *byte < 0x80)?)?;
-    if header.iter().rfold(0, |size, byte| size << 7 | usize::from(byte & 0x7f)) != out.room() {
-        return None;
-    }
+    Some(header.iter().rfold(0, |size, byte| size << 7 | usize::from(byte & 0x7f)))
+}
+
+/// It stops before the first element that it cannot add, and says how much input is left.
+#[inline(always)]
+fn snappy(mut input: &[u8], out: &mut Window<impl Fn(&Block, usize) -> Block>) -> usize {
     loop {
         while let Some([tag, next @ ..]) = input.first_chunk::<{ 1 + BLOCK }>() {
             let (Tag { length, offset, mask }, tag) = (TAGS[usize::from(*tag)], usize::from(*tag));
@@ -113,17 +133,26 @@ fn snappy(mut input: &[u8], out: &mut Window<impl Fn(&Block, usize) -> Block>) -
             }
             input = &input[1 + pick(is_literal, (tag >> 2) + 1, tag & 3)..];
         }
-        let Some(tag) = input.split_off_first().map(|tag| usize::from(*tag)) else {
-            return Some(());
-        };
-        let (Tag { length, offset, .. }, kind) = (TAGS[tag], tag & 3);
-        let number = input.split_off(..[(tag >> 2).saturating_sub(59), 1, 2, 4][kind])?;
-        let is_long = !number.is_empty();
-        let number = number.iter().rfold(0, |all, byte| all << 8 | usize::from(*byte));
-        match kind {
-            0 => out.literal(&mut input, if is_long { number + 1 } else { length.into() })?,
-            _ => out.copy(usize::from(offset) | number, length.into())?,
+        let unread = input.len();
+        if snappy_element(&mut input, out).is_none() {
+            return unread;
         }
+    }
+}
+
+#[inline(always)]
+fn snappy_element(
+    input: &mut &[u8],
+    out: &mut Window<impl Fn(&Block, usize) -> Block>,
+) -> Option<()> {
+    let tag = usize::from(*input.split_off_first()?);
+    let (Tag { length, offset, .. }, kind) = (TAGS[tag], tag & 3);
+    let number = input.split_off(..[(tag >> 2).saturating_sub(59), 1, 2, 4][kind])?;
+    let is_long = !number.is_empty();
+    let number = number.iter().rfold(0, |all, byte| all << 8 | usize::from(*byte));
+    match kind {
+        0 => out.literal(input, if is_long { number + 1 } else { length.into() }),
+        _ => out.copy(usize::from(offset) | number, length.into()),
     }
 }
 

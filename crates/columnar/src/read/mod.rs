@@ -1,7 +1,8 @@
 //! Streams the rows of source files, in order and in bounded memory.
 //!
 //! A planner task requests bytes ahead of their use. Each column's pages are decompressed as its
-//! rows are needed, and only once, so memory follows the size of pages, not of row groups or files.
+//! rows are needed, and only once. Large pages are [cut up](large_page), so memory does not follow the
+//! size of row groups or files.
 //! Predicates are evaluated first, from the smallest column to the largest and each in the rows that
 //! are left, and say which routes each row takes. The other columns are decoded only where a row
 //! takes one, and are copied straight into that route's arrays.
@@ -17,6 +18,7 @@ mod flat_page;
 mod footer;
 mod group;
 mod hex;
+mod large_page;
 mod lead;
 mod leaf;
 mod lz77;

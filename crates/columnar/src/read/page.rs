@@ -28,6 +28,14 @@ pub(super) fn invalid(what: &str) -> ParquetError {
     ParquetError::General(what.to_owned())
 }
 
+/// `crc` gives that of the page's stored bytes.
+pub(super) fn check(header: &PageHeader, crc: impl FnOnce() -> u32) -> Result<()> {
+    match header.crc {
+        Some(stated) if stated != crc() => Err(invalid("a page fails its checksum")),
+        _ => Ok(()),
+    }
+}
+
 /// The page that `header` describes. Every count in it that a decoder allocates for is checked.
 pub(super) fn decode(
     header: &PageHeader,
@@ -35,9 +43,7 @@ pub(super) fn decode(
     codec: Compression,
     column: &ColumnDescriptor,
 ) -> Result<Page> {
-    if header.crc.is_some_and(|crc| crc != crc32fast::hash(&body)) {
-        return Err(invalid("a page fails its checksum"));
-    }
+    check(header, || crc32fast::hash(&body))?;
     let (num_values, encoding, size) = (header.values, header.encoding, header.uncompressed_bytes);
     let has_other_levels = |max: i16, encoding| max > 0 && encoding != Encoding::RLE;
     let page = match header.kind {

@@ -14,6 +14,7 @@ use super::flat::FlatDecoder;
 use super::footer::Footer;
 use super::object::Object;
 use super::pages::Pages;
+use crate::page_header::PageKind;
 use crate::types::scan_type;
 use crate::{Error, Input, Io};
 
@@ -52,15 +53,15 @@ pub(crate) async fn find(
         let Chunk { range, window_crcs, .. } = chunk;
         let all =
             ChunkBytes::in_windows(&Io::default(), object.clone(), range, window_crcs, MEMORY);
-        let (mut pages, mut words, mut due) = (Pages::new(all, column), vec![0], 0);
+        let (mut pages, mut words, mut due) = (Pages::new(all, column, |_| true), vec![0], 0);
         while pages.values_left > 0 {
             let row = |pages: &Pages| (column.num_values() as u64 - pages.values_left) as u32;
             let (offset, first_row) = (bytes(column) - pages.bytes_left(), row(&pages));
-            let page = pages.next().await?;
-            if page.is_dictionary() {
+            let page = pages.pass().await?;
+            if page.kind == PageKind::Dictionary {
                 continue;
             }
-            if matches!(page.encoding(), Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY) {
+            if matches!(page.encoding, Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY) {
                 words[0] = row(&pages);
             }
             if offset >= due {

@@ -7,13 +7,13 @@ use arrow::datatypes::{DataType, Field};
 use parquet::basic::{Compression, Encoding};
 use parquet::file::metadata::{ParquetMetaDataReader, ParquetMetaDataWriter};
 use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder};
-use rebundle_columnar::{FileWriter, Input, Scan, ScanOptions};
+use rebundle_columnar::{Error, FileWriter, Input, Io, Scan, ScanOptions};
 use rebundle_model::Span;
 
 use crate::heap::peak;
 use crate::random::Random;
 use crate::reader::{hashes, import_hashes};
-use crate::support::{Watched, import, stock_file, write_options};
+use crate::support::{Watched, import, read_all, stock_file, write_options};
 
 const BUDGET: usize = 16 << 20;
 
@@ -56,6 +56,65 @@ async fn wide_rows_come_in_small_batches() {
     let (rows, heap) = peak(count_rows(input, options)).await;
     assert_eq!(rows, 400);
     assert!(heap < BUDGET + (4 << 20), "{heap}");
+}
+
+/// Each column is one page, as DuckDB writes them.
+fn in_large_pages(batch: &RecordBatch, codec: Compression) -> bytes::Bytes {
+    let properties = WriterProperties::builder()
+        .set_dictionary_enabled(false)
+        .set_data_page_size_limit(usize::MAX)
+        .set_data_page_row_count_limit(usize::MAX)
+        .set_max_row_group_row_count(None)
+        .set_compression(codec);
+    stock_file(batch, properties.build())
+}
+
+#[tokio::test]
+async fn large_pages_are_read_a_part_at_a_time() {
+    let (mut random, rows) = (Random::new(0), 1_200_000);
+    let length = |row| if row == 500_001 { 3 << 20 } else { row % 40 };
+    let data = (0..rows).map(|row| {
+        let has_value = row % 7 > 0 && !(700_000..900_000).contains(&row);
+        has_value.then(|| [random.bytes(length(row)), vec![0; 20]].concat())
+    });
+    let data: ArrayRef = Arc::new(BinaryViewArray::from_iter(data));
+    let amounts =
+        Decimal128Array::from_iter((0..rows as i128).map(|it| (it % 9 > 0).then_some(it)));
+    let batch = RecordBatch::try_from_iter([
+        ("data", data),
+        ("id", Arc::new(Int64Array::from_iter_values(0..rows as i64))),
+        ("amount", Arc::new(amounts)),
+    ]);
+    let batch = batch.unwrap();
+    let (zstd, gzip) =
+        (Compression::ZSTD(Default::default()), Compression::GZIP(Default::default()));
+    for codec in [Compression::SNAPPY, Compression::UNCOMPRESSED, zstd, gzip] {
+        let file = in_large_pages(&batch, codec);
+        let (input, options) = import(Arc::new(Watched::default()), "large", file).await;
+        let (count, heap) = peak(count_rows(input.clone(), options.clone())).await;
+        assert_eq!(count, rows);
+        assert!(heap < 2 * BUDGET, "{codec}: {heap}");
+        for (memory, start) in [(BUDGET, 0), (1 << 30, 654_321)] {
+            let span = Some(Span { start: start as u64, end: u64::MAX });
+            let read =
+                read_all(vec![input.clone()], ScanOptions { memory, span, ..options.clone() });
+            let read = read.await.unwrap();
+            assert!(read.columns() == batch.slice(start, rows - start).columns(), "{codec}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_page_that_must_be_read_whole_fails_where_there_is_no_room() {
+    let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(0..2_000_000));
+    let file =
+        in_large_pages(&RecordBatch::try_from_iter([("id", ids)]).unwrap(), Compression::LZ4_RAW);
+    let (input, options) = import(Arc::new(Watched::default()), "large", file).await;
+    let read = |io| read_all(vec![input.clone()], ScanOptions { io, ..options.clone() });
+    let refused = read(Io::default().asking(|bytes| bytes < 12 << 20)).await;
+    assert!(matches!(refused, Err(Error::NoRoom { .. })));
+    let rows = read(Io::default().asking(|bytes| bytes < 40 << 20)).await.unwrap();
+    assert_eq!(rows.num_rows(), 2_000_000);
 }
 
 async fn assert_fits(column: ArrayRef, properties: WriterPropertiesBuilder, most: usize) {

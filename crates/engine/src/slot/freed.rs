@@ -5,6 +5,7 @@
 //! hundred queries, each take more than the [budget](crate::budget) leaves for both.
 
 use std::ffi::c_long;
+use std::sync::OnceLock;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -22,9 +23,31 @@ const SMALL_PIECE_KIB: c_long = 64;
 /// Of the limit. What is left above the second must hold one function's turn.
 const CLOSE_PERCENT: u64 = 84;
 const SHORT_PERCENT: u64 = 86;
+/// What is left above this is for the writers, and for the small steps that nobody asks about.
+const FULL_PERCENT: u64 = 93;
 /// About the fastest that a function fills fresh pages.
 const BYTES_PER_SECOND: f64 = 4e9;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(4);
+
+/// The process and its limit, if it is a slot's alone.
+static GUARDED: OnceLock<Guarded> = OnceLock::new();
+
+struct Guarded {
+    slot: Process,
+    limit: u64,
+}
+
+impl Guarded {
+    /// What counts towards the limit. Above `bytes`, it first returns every freed page.
+    fn held_near(&self, bytes: u64) -> u64 {
+        let counted = |it: Resident| it.data + it.code.min(most_for_program(self.limit));
+        let held = || Resident::of(&self.slot).map_or(0, counted);
+        Some(held()).filter(|it| *it <= bytes).unwrap_or_else(|| {
+            return_all();
+            held()
+        })
+    }
+}
 
 pub struct FreedPages {
     limit: u64,
@@ -78,21 +101,25 @@ impl FreedPages {
 /// Like the watchdog, it looks again before the room that is left could be used up.
 pub fn guard(limit: u64, pool: Io) -> io::Result<()> {
     let Ok(slot) = Process::myself() else { return Ok(()) };
-    let held = move || Resident::of(&slot).map(|it| it.data + it.code.min(most_for_program(limit)));
+    let guarded = GUARDED.get_or_init(|| Guarded { slot, limit });
     let (close, short) = (limit / 100 * CLOSE_PERCENT, limit / 100 * SHORT_PERCENT);
     let watch = move || {
         loop {
-            let mut bytes = held().unwrap_or(0);
-            if bytes > close {
-                return_all();
-                bytes = held().unwrap_or(0);
-            }
+            let bytes = guarded.held_near(close);
             pool.set_short_of_memory(bytes > short);
             let pause = close.saturating_sub(bytes) as f64 / BYTES_PER_SECOND;
             thread::sleep(Duration::from_secs_f64(pause).max(SHORTEST_PAUSE));
         }
     };
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+/// Whether the slot can take so many more `bytes` and stay clear of its limit.
+pub fn has_room(bytes: usize) -> bool {
+    GUARDED.get().is_none_or(|it| {
+        let most = (it.limit / 100 * FULL_PERCENT).checked_sub(bytes as u64);
+        most.is_some_and(|most| it.held_near(most) <= most)
+    })
 }
 
 fn return_all() {

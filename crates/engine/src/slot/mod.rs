@@ -22,6 +22,7 @@ use rebundle_model::slot_link::SlotSetup;
 use tokio::sync::mpsc;
 
 use self::control::Board;
+pub(crate) use self::freed::has_room;
 pub(crate) use self::outbox::Outbox;
 
 /// How much work a lost slot costs at most. A bundle that takes less stays one file.
@@ -94,6 +95,7 @@ pub fn serve_guarded(
         .enable_all()
         .build()?;
     let io = Io::on(transfers.handle().clone())
+        .asking(has_room)
         .with_cache(setup.cache.clone().map(rebundle_cache::Cache::new));
     guard(setup.memory, io.clone())?;
     let result = runtime.block_on(queue::work(setup, requests, outbox, checkpoint_interval, io));

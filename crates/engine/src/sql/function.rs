@@ -23,7 +23,7 @@ use super::cross_bundle::NeedsHash;
 use super::demands::tell_scans;
 use super::leaf::{Leaf, Routes};
 use super::needs::Needs;
-use super::operators::Operators;
+use super::operators::{Operators, in_one_partition};
 use super::order::{Order, with_one_order};
 use super::pipeline::Pipeline;
 use super::table::SourceTable;
@@ -174,7 +174,8 @@ impl Planned {
                 Table { rows: Arc::new(table), columns: pin.columns.clone() },
             );
         }
-        let session = select.session(config(), runtime, &function.abis, now)?;
+        let session =
+            select.session(in_one_partition(SessionConfig::new()), runtime, &function.abis, now)?;
         let (plan, kinds) = select.plan(&session, &tables).await?;
         let stamps = rebundle_sql::stamps(&plan);
         let plan = whole.assign(session.optimize(&plan).map_err(problem)?, sources)?;
@@ -356,17 +357,6 @@ impl Function for SqlFunction {
     fn call(self: Arc<Self>, call: Call) -> Batches {
         self.executor.call(call)
     }
-}
-
-fn config() -> SessionConfig {
-    let mut config = SessionConfig::new().with_target_partitions(1);
-    let optimizer = &mut config.options_mut().optimizer;
-    // These filters are state inside a plan, and our scans cannot use them.
-    optimizer.enable_dynamic_filter_pushdown = false;
-    optimizer.enable_join_dynamic_filter_pushdown = false;
-    optimizer.enable_topk_dynamic_filter_pushdown = false;
-    optimizer.enable_aggregate_dynamic_filter_pushdown = false;
-    config
 }
 
 /// For each source, the columns that any scan of it needs, in the table's order.

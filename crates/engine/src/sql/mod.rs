@@ -37,7 +37,7 @@ mod whole;
 pub use condition::Condition;
 pub use cross_bundle::{TieInputs, Unknown, block_first, is_hash};
 pub use function::{Planned, SqlFunction, Ties};
-pub use operators::EvenPool;
+pub use operators::{EvenPool, run_frugally};
 pub use order::Order;
 pub use pushdown::Pushdown;
 pub use stages::{StageFunction, Staged, footprints};

@@ -4,6 +4,10 @@
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use datafusion::error::DataFusionError;
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::prelude::{SessionConfig, SessionContext};
+use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use rebundle_model::plan::Splitting;
 use rebundle_model::slot_link::FromSlot;
@@ -11,7 +15,7 @@ use rebundle_model::worker_link::Ending;
 use rebundle_testkit::Condition;
 
 use crate::data::{Shape, logs};
-use crate::harness::{Slot, Table, World};
+use crate::harness::{Slot, Table, World, text_rows};
 use crate::splitting::expected;
 
 const ROWS: u64 = 200_000;
@@ -192,6 +196,42 @@ fn ranks_and_edges_of_partitions_that_do_not_fit_spill() {
 }
 
 #[test]
+fn lead_finds_its_value_past_any_run_of_nulls() {
+    let sparse = "CASE WHEN id IN (7, 8, 20000, 20009, 139000, 139001, 139500) THEN data END";
+    let calls = [
+        format!("lead({sparse}) IGNORE NULLS"),
+        format!("lead({sparse}, 3, 'none'::BYTEA) IGNORE NULLS"),
+        "lead(n, 2, -1) IGNORE NULLS".into(),
+        "lag(n, -1) IGNORE NULLS".into(),
+        "lag(n) IGNORE NULLS".into(),
+    ];
+    let calls = calls.iter().enumerate().map(|(at, call)| format!("{call} OVER w AS c{at}"));
+    let calls = calls.collect::<Vec<_>>().join(", ");
+    let text = format!("SELECT id, {calls} FROM logs WINDOW w AS (ORDER BY id)");
+    assert_spills(140_000, 16, &[&text]);
+}
+
+#[test]
+fn aggregates_over_the_frames_of_a_long_partition_are_right() {
+    let over = |frame| {
+        format!(
+            "SELECT id, sum(n::DOUBLE) OVER w AS a, count(DISTINCT id / 9) FILTER (WHERE n > 1) OVER w AS b, \
+             max(n) OVER w AS c FROM logs WINDOW w AS (ORDER BY {frame})"
+        )
+    };
+    let frames = [
+        "id / 20000",
+        "id ROWS 20000 PRECEDING",
+        "id ROWS BETWEEN 5 FOLLOWING AND 9 FOLLOWING",
+        "id ROWS BETWEEN UNBOUNDED PRECEDING AND 3 PRECEDING",
+        "id / 7 RANGE BETWEEN 9 PRECEDING AND 2 PRECEDING",
+        "id / 7 GROUPS BETWEEN 1 PRECEDING AND CURRENT ROW",
+        "id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING",
+    ];
+    assert_spills(140_000, 16, &frames.map(over).each_ref().map(String::as_str));
+}
+
+#[test]
 fn frames_of_many_ties_spill_the_columns_that_they_do_not_use() {
     let calls = "sum(id) FILTER (WHERE kind = 'swap') OVER w AS a, rank() OVER w AS b";
     let text = |window| format!("SELECT id, data, {calls} FROM logs WINDOW w AS ({window})");
@@ -239,6 +279,21 @@ fn in_as_a_value_spills() {
             "SELECT id, data FROM logs l WHERE n NOT IN (SELECT n FROM logs o WHERE o.id / 3 = l.id / 2)",
         ],
     );
+}
+
+#[test]
+fn in_spills_though_most_rows_have_one_value_of_its_correlation() {
+    let rows = "(SELECT *, nullif(greatest(id / 10, 9990), 9999) AS k FROM logs)";
+    let lists = ["n < 4", "n < 4 OR n IS NULL", "n < 4 AND k <> 9995 OR k = 9993"];
+    let texts = lists.map(|only| {
+        let list =
+            format!("(SELECT n FROM {rows} o WHERE o.k = l.k AND id % 1000 > 900 AND ({only}))");
+        [
+            format!("SELECT id, data FROM {rows} l WHERE n NOT IN {list}"),
+            format!("SELECT id, data, n IN {list} AS flag FROM {rows} l"),
+        ]
+    });
+    assert_spills(100_000, 256, &Vec::from_iter(texts.iter().flatten().map(String::as_str)));
 }
 
 #[test]
@@ -421,4 +476,21 @@ fn a_store_that_takes_nothing_suspends_the_function_and_is_no_hang() {
     });
     assert!(!is_cut, "the function was never suspended");
     assert_eq!((&attempts[0].ending, attempts[0].row_count()), (&Ending::Finished, ROWS));
+}
+
+#[tokio::test]
+async fn a_query_whose_join_does_not_fit_spills_on_its_second_try() {
+    let runtime = RuntimeEnvBuilder::new().with_memory_limit(48 << 20, 1.0).build_arc().unwrap();
+    let context = SessionContext::new_with_config_rt(SessionConfig::new(), runtime);
+    let rows = logs(&Shape { rows: ROWS as usize, width: 256, ..Shape::default() });
+    context.register_batch("logs", rows).unwrap();
+    let text = "SELECT a.id FROM logs a LEFT JOIN logs b ON a.data = b.data AND b.id <> 7 WHERE b.id IS NULL";
+    let query = context.sql(text).await.unwrap();
+    let error = query.clone().collect().await.unwrap_err();
+    assert!(matches!(error.find_root(), DataFusionError::ResourcesExhausted(_)), "{error}");
+
+    let plan = query.into_optimized_plan().unwrap();
+    let rows = rebundle_engine::run_frugally(plan, context.state()).await.unwrap();
+    let rows: Vec<_> = rows.try_collect().await.unwrap();
+    assert_eq!(Vec::from_iter(rows.iter().flat_map(text_rows)), ["7"]);
 }

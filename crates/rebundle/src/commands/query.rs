@@ -58,7 +58,14 @@ pub async fn query(global: &Global, mut args: QueryArgs) -> anyhow::Result<()> {
     let (abis, dialect) = (read_abis(&args.abi)?, args.dialect);
     let query = Function { abis, dialect, ..Function::new(Language::Sql, args.sql) };
     let client = global.client()?.with_live_store().await?;
-    let answer = rebundle_tables::query(&client, &query, now, args.allow_other_chain).await?;
+    let answer = rebundle_tables::query(
+        &client,
+        &query,
+        now,
+        args.allow_other_chain,
+        rebundle_engine::run_frugally,
+    )
+    .await?;
     if let Some(path) = &args.out {
         let rows = answer.write_parquet(path).await?;
         if global.json {

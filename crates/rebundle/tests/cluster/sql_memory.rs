@@ -240,12 +240,83 @@ fn a_distinct_count_beside_a_first_value_spills() {
 }
 
 #[test]
-fn known_issue_a_distinct_count_beside_a_last_value_outgrows_a_small_slot() {
-    let cluster = with_rows(100_000, 1024);
-    let sql = "select block_number, count(distinct data) + last_value(n order by n desc) as x from t group by 1";
+fn a_distinct_count_beside_a_last_value_spills() {
+    let rows = 100_000;
+    let cluster = with_rows(rows, 1024);
+    for (last, value) in [("n order by n desc", 0), ("n order by n % 7", 99_994), ("n", rows - 1)] {
+        let totals = format!("count(distinct data) + last_value({last})");
+        let sql = format!("select block_number, {totals} as x from t group by 1");
+        assert_total(&cluster, &sql, rows + value);
+    }
+}
+
+/// Each of `calls` is a column of rows that have a block. They fail, and say `what` did not fit.
+#[track_caller]
+fn assert_too_large(cluster: &Cluster, calls: &[&str], rest: &str, what: &str) {
+    for call in calls {
+        cluster.write("f.sql", format!("select block_number, {call} as x from t {rest}"));
+        let run = cluster.run("run f.sql --into total --per-bundle");
+        run.exits(1).says("more memory than a slot has").says(what);
+    }
+    assert_no_kill(cluster);
+}
+
+#[track_caller]
+fn assert_no_kill(cluster: &Cluster) {
+    let log = cluster.log("worker-1");
+    assert!(!log.is_empty() && !log.contains("OutOfMemory"), "{log}");
+}
+
+#[test]
+fn a_window_whose_lists_do_not_fit_fails_before_its_slot_is_killed() {
+    let calls = [
+        "cardinality(array_agg(n) over ())",
+        "cardinality(array_agg(n) over (order by n))",
+        "length(string_agg(data, ',') over (partition by n / 9000))",
+        "length(string_agg(data, ',') over (partition by n / 9000 order by n))",
+    ];
+    assert_too_large(&with_rows(30_000, 32), &calls, "", "the values that a window gives");
+}
+
+#[test]
+fn a_group_whose_list_could_not_be_copied_fails_before_its_slot_is_killed() {
+    let cluster = with_rows_on("512MiB", 125_000, 1024);
+    let call = "length(string_agg(distinct data, ','))";
+    assert_too_large(&cluster, &[call], "group by 1", "a group's values and their copies");
+}
+
+#[test]
+fn frames_of_a_million_narrow_rows_fit() {
+    let rows = 1_000_000;
+    let cluster = with_rows(rows, 0);
+    for frame in ["900000 preceding", "between current row and unbounded following"] {
+        let total = format!("sum((n % 1 + 1)::double) over (order by n rows {frame})");
+        let sql = format!("select block_number, ({total} > 999)::int as x from t");
+        assert_total(&cluster, &sql, rows - 999);
+    }
+    assert_no_kill(&cluster);
+}
+
+#[test]
+fn a_cube_of_many_groups_fits() {
+    let rows = 130_000;
+    let cluster = with_rows_on("512MiB", rows, 32);
+    let keys = "data, md5((n % 20000)::text), n % 5, n % 2";
     cluster.write(
         "f.sql",
-        format!("select block_number, sum(x)::bigint as n from ({sql}) group by 1"),
+        format!("select count(*) as c from t group by cube({keys}) having c > 9999"),
     );
-    cluster.run("run f.sql --into total --per-bundle").exits(1).says("more memory than a slot has");
+    cluster.ok("run f.sql --into cube");
+    let totals =
+        cluster.ok("query --csv 'select count(*) as groups, sum(c) as c from cube'").stdout;
+    assert_eq!(totals, format!("groups,c\n18,{}\n", 4 * rows));
+    assert_no_kill(&cluster);
+}
+
+#[test]
+fn lead_past_a_long_run_of_nulls_holds_none_of_its_rows() {
+    let rows = 300_000;
+    let next = "lead(case when n = 1000 then n end) ignore nulls over (order by n)";
+    let sql = format!("select block_number, length(data) + coalesce({next}, 0) as x from t");
+    assert_total(&with_rows(rows, 1024), &sql, rows * 1024 + 1000 * 1000);
 }

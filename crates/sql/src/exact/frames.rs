@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
+use arrow::compute::concat;
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, ScalarValue};
@@ -22,7 +23,7 @@ use datafusion::logical_expr::{
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use itertools::Itertools;
 
-use super::{Unspilled, refuse};
+use super::refuse;
 
 /// The aggregates whose value lists their rows.
 pub const LISTING: [&str; 2] = ["array_agg", "string_agg"];
@@ -31,12 +32,12 @@ const TOTALLING: [&str; 9] =
     ["avg", "bit_", "bool_", "corr", "covar", "regr_", "stddev", "sum", "var"];
 /// Those that DataFusion takes to move one way only.
 const MONOTONIC: [&str; 3] = ["count", "max", "min"];
-/// States are packed into arrays in groups of this many.
+/// States, and the arguments of calls, are packed into arrays in groups of this many.
 const PACKED_STATES: usize = 1024;
 
 /// Runs after type coercion.
 #[derive(Debug)]
-pub struct ExactFrames(pub Unspilled);
+pub struct ExactFrames;
 
 impl FunctionRewrite for ExactFrames {
     fn name(&self) -> &str {
@@ -64,9 +65,7 @@ impl FunctionRewrite for ExactFrames {
             let is_listed = LISTING.iter().chain(&MONOTONIC).any(|it| *it == function.name());
             // Backwards, the frame of a `DISTINCT` would move.
             if totals || is_listed || call.params.distinct {
-                let memory = call.params.distinct.then_some(self.0);
-                *function =
-                    Arc::new(Forwards { function: Arc::clone(function), totals, memory }.into());
+                *function = Arc::new(Forwards { function: Arc::clone(function), totals }.into());
                 return Ok(Transformed::yes(expr));
             }
         }
@@ -80,17 +79,6 @@ struct Forwards {
     function: Arc<AggregateUDF>,
     /// Whether a frame that moves is kept as a [`Queue`].
     totals: bool,
-    /// For its distinct values.
-    memory: Option<Unspilled>,
-}
-
-impl Forwards {
-    fn watched(&self, values: Box<dyn Accumulator>) -> Box<dyn Accumulator> {
-        match self.memory {
-            Some(memory) => memory.watch(values),
-            None => values,
-        }
-    }
 }
 
 impl AggregateUDFImpl for Forwards {
@@ -119,7 +107,7 @@ impl AggregateUDFImpl for Forwards {
     }
 
     fn accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        self.function.accumulator(args).map(|it| self.watched(it))
+        self.function.accumulator(args)
     }
 
     fn groups_accumulator_supported(&self, args: AccumulatorArgs) -> bool {
@@ -135,14 +123,20 @@ impl AggregateUDFImpl for Forwards {
 
     fn create_sliding_accumulator(&self, args: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         if !self.totals {
-            return self.function.create_sliding_accumulator(args).map(|it| self.watched(it));
+            return self.function.create_sliding_accumulator(args);
         }
         let aggregate = AggregateExprBuilder::new(Arc::clone(&self.function), args.exprs.to_vec())
             .schema(Arc::new(args.schema.clone()))
             .alias(args.name)
             .build()?;
         let total_of_newer = aggregate.create_accumulator()?;
-        Ok(Box::new(Queue { aggregate, older: Vec::new(), newer: Vec::new(), total_of_newer }))
+        Ok(Box::new(Queue {
+            aggregate,
+            older: Vec::new(),
+            newer: Vec::new(),
+            packed: 0,
+            total_of_newer,
+        }))
     }
 }
 
@@ -154,6 +148,8 @@ struct Queue {
     older: Vec<Vec<ArrayRef>>,
     /// The arguments of the rows that have come since.
     newer: Vec<Vec<ArrayRef>>,
+    /// How many of those are copies. The others keep alive all rows that they were cut from.
+    packed: usize,
     total_of_newer: Box<dyn Accumulator>,
 }
 
@@ -170,7 +166,7 @@ impl Queue {
             let part = |at: usize| ScalarValue::iter_to_array(states.iter().map(|s| s[at].clone()));
             self.older.push((0..states[0].len()).map(part).try_collect()?);
         }
-        self.total_of_newer = self.aggregate.create_accumulator()?;
+        (self.total_of_newer, self.packed) = (self.aggregate.create_accumulator()?, 0);
         Ok(())
     }
 
@@ -188,6 +184,12 @@ impl Queue {
 impl Accumulator for Queue {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
         self.newer.push(values.to_vec());
+        if self.newer.len() == self.packed + PACKED_STATES {
+            let loose = self.newer.split_off(self.packed);
+            let column = |at: usize| concat(&loose.iter().map(|it| it[at].as_ref()).collect_vec());
+            self.newer.push((0..values.len()).map(column).try_collect()?);
+            self.packed += 1;
+        }
         self.total_of_newer.update_batch(values)
     }
 

@@ -57,7 +57,6 @@ mod twins;
 mod unnest_names;
 mod unordered;
 mod unrounded;
-mod unspilled;
 mod with_names;
 mod wrapped;
 
@@ -120,7 +119,6 @@ use self::trials::TryAccumulators;
 pub use self::trials::try_calls;
 use self::try_casts::KeepTryCasts;
 use self::unordered::UnorderedJoins;
-pub use self::unspilled::Unspilled;
 use crate::errors::{problem, refuse};
 use crate::patch::{Patch, Patches};
 use crate::visit::visit_expressions_mut;
@@ -253,7 +251,6 @@ fn after_coercion(patches: &Patches, memory: MemoryLimit) -> Vec<Analyzer> {
     let rewrites = |all: Vec<(Patch, Rewrite)>| {
         vec![Arc::new(ApplyFunctionRewrites::new(patches.keep(all))) as Analyzer]
     };
-    let unspilled = Unspilled::new(&memory);
     let rule = |patch, rule: Analyzer| patches.keep([(patch, rule)]);
     [
         rewrites(vec![(Patch::LossyCoercion, Arc::new(RefuseLossyCoercion))]),
@@ -277,7 +274,7 @@ fn after_coercion(patches: &Patches, memory: MemoryLimit) -> Vec<Analyzer> {
         // These tell exact sums from others by the types that they were just given.
         rewrites(vec![
             (Patch::OneOrder, Arc::new(OneOrder)),
-            (Patch::ExactFrames, Arc::new(ExactFrames(unspilled))),
+            (Patch::ExactFrames, Arc::new(ExactFrames)),
         ]),
         rule(Patch::OneOrder, Arc::new(OneOrder)),
     ]

@@ -3,14 +3,17 @@
 mod forks;
 mod parquet;
 mod render;
+mod second_try;
 mod table;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use datafusion::execution::SendableRecordBatchStream;
+use datafusion::error::DataFusionError;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{SendableRecordBatchStream, SessionState};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SessionConfig;
 use rebundle_client::Client;
@@ -22,7 +25,7 @@ pub(crate) use parquet::{PortableWriter, parquet_properties, properties_of_copy}
 pub use render::Preview;
 use table::WholeTable;
 
-/// Past this, sorts and aggregates spill to the temporary folder, and joins stop with an error.
+/// Past this, a query spills to the temporary folder.
 const QUERY_MEMORY_BYTES: usize = 4 << 30;
 const PLANNING_DEADLINE: Duration = Duration::from_mins(2);
 
@@ -32,12 +35,17 @@ pub struct Answer(SendableRecordBatchStream);
 /// Reads one version of each table that the `query` names.
 ///
 /// As a run does, it brings together no rows of two forks, unless `may_mix_forks`.
-pub async fn query(
+/// If it runs out of memory, it is run again `frugally`, on operators that spill.
+pub async fn query<F>(
     client: &Client,
     query: &Function,
     now: UnixMillis,
     may_mix_forks: bool,
-) -> anyhow::Result<Answer> {
+    frugally: impl FnOnce(LogicalPlan, SessionState) -> F,
+) -> anyhow::Result<Answer>
+where
+    F: Future<Output = Result<SendableRecordBatchStream, DataFusionError>>,
+{
     let select = Select::of(query)?;
     let mut tables = BTreeMap::new();
     let names = select.tables();
@@ -57,15 +65,23 @@ pub async fn query(
         let (plan, _) = select.plan(&state, &tables).await?;
         let plan = state.optimize(&plan).map_err(problem)?;
         let steps = state.query_planner().create_physical_plan(&plan, &state).await;
-        Ok::<_, Problem>((steps.map_err(problem)?, state.task_ctx(), forks::meetings(&plan)))
+        Ok::<_, Problem>((steps.map_err(problem)?, plan, state))
     });
     let planned = tokio::time::timeout(PLANNING_DEADLINE, planning).await.map_err(|_| {
         Problem::invalid("the query was not planned in 2 minutes")
             .hint("write a part of it into a table, with a run")
     })?;
-    let (steps, context, meetings) = planned??;
+    let (steps, plan, state) = planned??;
+    let meetings = forks::meetings(&plan);
     if !meetings.is_empty() && !may_mix_forks {
         client.refuse_forks(&meetings).await?;
     }
-    Ok(Answer(execute_stream(steps, context).map_err(problem)?))
+    let may_outgrow = second_try::may_outgrow(&plan);
+    let mut rows = execute_stream(steps, state.task_ctx()).map_err(problem)?;
+    if may_outgrow {
+        rows = second_try::or_else(rows, || frugally(plan, state))
+            .await
+            .map_err(second_try::problem)?;
+    }
+    Ok(Answer(rows))
 }

@@ -10,9 +10,8 @@ use arrow::json::writer::{
 };
 use futures::TryStreamExt;
 use rebundle_columnar::to_text;
-use rebundle_sql::problem;
 
-use super::Answer;
+use super::{Answer, second_try};
 
 /// The first rows of an answer.
 pub struct Preview {
@@ -80,7 +79,7 @@ impl Answer {
     }
 
     pub(super) async fn next(&mut self) -> anyhow::Result<Option<RecordBatch>> {
-        Ok(self.0.try_next().await.map_err(problem)?)
+        Ok(self.0.try_next().await.map_err(second_try::problem)?)
     }
 }
 

@@ -51,7 +51,7 @@ fn every_kernel_agrees_with_the_libraries_also_on_damaged_pages() {
             altered += u64::from(expected.is_some_and(|it| it != page));
             for kernel in Kernel::all() {
                 let mut out = vec![0; size + SPARE_BYTES];
-                let found = kernel.run(format, &input, &mut out).map(|()| &out[..size]);
+                let found = kernel.run(format, &input, &mut out).map(|_| &out[..size]);
                 assert!(found == expected, "seed {seed}, trial {trial}, {kernel:?}");
             }
         }

@@ -2,7 +2,7 @@
 
 use std::hint::select_unpredictable as pick;
 
-use super::{Format, decode};
+use super::{Format, Stop, decode};
 
 pub(super) const BLOCK: usize = 64;
 pub(super) type Block = [u8; BLOCK];
@@ -16,9 +16,14 @@ pub(super) struct Window<'a, Repeat> {
 }
 
 impl<'a, Repeat: Fn(&Block, usize) -> Block> Window<'a, Repeat> {
+    /// The `bytes` before `end` are earlier output.
     #[inline(always)]
-    pub fn new(bytes: &'a mut [u8], repeat: Repeat) -> Option<Self> {
-        (bytes.len() >= BLOCK).then_some(Self { bytes, end: 0, repeat })
+    pub fn new(bytes: &'a mut [u8], end: usize, repeat: Repeat) -> Option<Self> {
+        (bytes.len() >= end + BLOCK).then_some(Self { bytes, end, repeat })
+    }
+
+    pub fn end(&self) -> usize {
+        self.end
     }
 
     #[inline(always)]
@@ -88,6 +93,10 @@ enum Instructions {
 }
 
 impl Kernel {
+    pub fn best() -> Self {
+        Self::all().next().expect("one runs anywhere")
+    }
+
     /// The fastest first.
     pub fn all() -> impl Iterator<Item = Self> {
         let all = [
@@ -104,7 +113,7 @@ impl Kernel {
         target_arch = "x86_64",
         expect(unsafe_code, reason = "not every processor has them")
     )]
-    pub fn run(self, format: Format, input: &[u8], out: &mut [u8]) -> Option<()> {
+    pub fn run(self, format: Format, input: &[u8], out: &mut [u8]) -> Option<Stop> {
         match self.0 {
             // SAFETY: `all` found that this processor has the instructions.
             #[cfg(target_arch = "x86_64")]
@@ -139,7 +148,7 @@ mod x86 {
     use std::arch::x86_64::*;
     use std::mem::transmute;
 
-    use super::{BLOCK, Block, Format, decode};
+    use super::{BLOCK, Block, Format, Stop, decode};
 
     /// For each period, where each byte of a block comes from.
     #[repr(align(64))]
@@ -155,7 +164,7 @@ mod x86 {
     };
 
     #[target_feature(enable = "avx512vbmi")]
-    pub fn avx512(format: Format, input: &[u8], out: &mut [u8]) -> Option<()> {
+    pub fn avx512(format: Format, input: &[u8], out: &mut [u8]) -> Option<Stop> {
         decode(format, input, out, |from, period| {
             // SAFETY: any bytes are a vector, and any vector is bytes.
             unsafe {
@@ -168,7 +177,7 @@ mod x86 {
 
     /// Its shuffle reaches only 16 bytes, so each quarter is shuffled and the results are blended.
     #[target_feature(enable = "avx2")]
-    pub fn avx2(format: Format, input: &[u8], out: &mut [u8]) -> Option<()> {
+    pub fn avx2(format: Format, input: &[u8], out: &mut [u8]) -> Option<Stop> {
         decode(format, input, out, |from, period| {
             // SAFETY: any bytes are vectors.
             let ([first, second], quarters) = unsafe {

@@ -30,6 +30,7 @@ use parking_lot::Mutex;
 use super::few_rows::FewRows;
 use super::sort::Sort;
 use super::unnest::ShortLists;
+use super::unspilled::ListingAggregate;
 use super::wide_rows::{Watch, WatchedAbove};
 use super::window::Windows;
 use crate::batches::{BATCH_BYTES, small_slices};
@@ -83,8 +84,12 @@ impl PhysicalOptimizerRule for BoundMemory {
             {
                 return Ok(Transformed::yes(Node::instead_of(&node, ours)));
             }
-            if let Some(cut) = FewRows::before(&node)? {
-                return Node::before(node, &cut);
+            let node = match FewRows::before(&node)? {
+                Some(cut) => Node::before(node, &cut)?.data,
+                None => node,
+            };
+            if let Some(lists) = ListingAggregate::new(&node) {
+                return Ok(Transformed::yes(Node::instead_of(&node, lists)));
             }
             match node.downcast_ref::<UnnestExec>().and_then(ShortLists::before) {
                 // Such a row is only as wide as its list's items, since nothing gathers the lists.
@@ -103,7 +108,7 @@ impl PhysicalOptimizerRule for BoundMemory {
                     Ok(node.update_data(|it| Node::over(vec![Arc::clone(&it)], Watch, &it)))
                 }
                 Some(cut) => Node::before(node, &cut),
-                None => Ok(Transformed::no(node)),
+                None => Ok(Transformed::yes(node)),
             }
         })
         .data()

@@ -19,7 +19,7 @@ use rebundle_sql::{LISTING, PICKING};
 
 /// Each takes a share of the pool.
 const MAX_SORTS: usize = 4;
-/// By this column, `first_value` picks the row that it would without the sorts.
+/// By this column, `first_value` and `last_value` settle ties by the order that the rows had before the sorts.
 const PLACE: &str = "place before the sorts";
 
 pub fn without_distinct_counts(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -47,7 +47,7 @@ fn by_sorts(groups: &Aggregate) -> Result<Option<LogicalPlan>> {
     let others = keys.iter().chain(others).flat_map(Expr::column_refs).sorted().dedup();
     let mut rows = LogicalPlanBuilder::from(Arc::clone(input))
         .project(others.cloned().map(Expr::from).chain(named))?;
-    if calls.iter().any(|it| first_value(it).is_some()) {
+    if calls.iter().any(|it| edge_value(it).is_some()) {
         rows = rows.window([row_number().alias(PLACE)])?;
     }
     for at in 0..values.len() {
@@ -59,7 +59,7 @@ fn by_sorts(groups: &Aggregate) -> Result<Option<LogicalPlan>> {
         let renamed = |call| {
             NamePreserver::new_for_projection().save(named).restore(Expr::AggregateFunction(call))
         };
-        if let Some(mut call) = first_value(named) {
+        if let Some(mut call) = edge_value(named) {
             call.params.order_by.push(ident(PLACE).sort(true, false));
             return renamed(call);
         }
@@ -94,15 +94,16 @@ fn counted(call: &Expr, input: &DFSchema) -> Option<(AggregateFunction, Expr)> {
     Some((call, value))
 }
 
-fn first_value(call: &Expr) -> Option<AggregateFunction> {
+fn edge_value(call: &Expr) -> Option<AggregateFunction> {
     let Expr::AggregateFunction(call) = call.clone().unalias() else { return None };
-    (call.func.name() == "first_value" && !call.params.distinct).then_some(call)
+    (matches!(call.func.name(), "first_value" | "last_value") && !call.params.distinct)
+        .then_some(call)
 }
 
 /// Whether a key or a call would be changed by another order of its rows, or groups them in several ways.
 fn needs_its_input(expr: &Expr) -> bool {
     match expr.clone().unalias() {
-        _ if first_value(expr).is_some() => false,
+        _ if edge_value(expr).is_some() => false,
         Expr::AggregateFunction(call) => PICKING.iter().chain(&LISTING).contains(&call.func.name()),
         key => matches!(key, Expr::GroupingSet(_)),
     }

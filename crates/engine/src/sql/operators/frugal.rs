@@ -10,7 +10,7 @@ use datafusion::error::Result;
 use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::utils::{conjunction, disjunction};
 use datafusion::logical_expr::{
-    Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Union, ident, lit, when,
+    Expr, ExprSchemable, Filter, Join, LogicalPlan, LogicalPlanBuilder, Union, ident, lit, when,
 };
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlan;
@@ -130,31 +130,49 @@ pub fn without_null_aware_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// Whether two reads of this node may differ. Ties may fall either way.
 fn may_vary(node: &LogicalPlan) -> bool {
-    let draws = |expr: &Expr| {
-        expr.is_volatile() && !matches!(expr, Expr::ScalarFunction(it) if it.name() == REQUIRE_HASH)
-    };
     super::minds_order(node) || node.expressions().iter().any(draws)
 }
 
+fn draws(expr: &Expr) -> bool {
+    expr.is_volatile() && !matches!(expr, Expr::ScalarFunction(it) if it.name() == REQUIRE_HASH)
+}
+
+/// Of one value. Any further keys tie the list to the row.
 fn is_plain_in(join: &Join) -> bool {
-    (join.null_aware && join.filter.is_none())
+    let Some(((value, item), ties)) = join.on.split_first() else { return false };
+    let groups_as_it_joins = |(own, listed): &(Expr, Expr)| {
+        let ty = listed.get_type(join.right.schema());
+        !(draws(own) || draws(listed)) && ty.is_ok_and(|it| !(it.is_floating() || it.is_nested()))
+    };
+    (join.null_aware && join.filter.is_none() && join.null_aware_value_keys <= 1)
         && matches!(join.join_type, JoinType::LeftAnti | JoinType::LeftMark)
-        && matches!(&join.on[..], [(value, item)] if !(value.is_volatile() || item.is_volatile()))
+        && !(value.is_volatile() || item.is_volatile())
+        && ties.iter().all(groups_as_it_joins)
         && !any_node(&join.right, may_vary)
 }
 
 fn plain_join(join: Join) -> Result<LogicalPlan> {
-    let (value, item) = join.on[0].clone();
+    let ((value, item), ties) = (join.on[0].clone(), join.on[1..].to_vec());
     let (mut columns, kind) = (join.schema.columns(), join.join_type);
     let [rows, items] = ["rows of the list", "items of the list"];
+    let key = |at: usize| format!("key {at} of the list");
+    let keys = ties.iter().enumerate().map(|(at, (_, listed))| listed.clone().alias(key(at)));
     let counts = [count(lit(1)).alias(rows), count(item).alias(items)];
-    let counts =
-        LogicalPlanBuilder::from(Arc::clone(&join.right)).aggregate(None::<Expr>, counts)?;
+    let counts = LogicalPlanBuilder::from(Arc::clone(&join.right)).aggregate(keys, counts)?;
     let is_known = ident(rows).eq(ident(items)).and(value.is_not_null());
-    let is_absent = ident(rows).eq(lit(0_i64)).or(is_known);
+    let is_absent = ident(rows).is_null().or(ident(rows).eq(lit(0_i64))).or(is_known);
     let Join { left, right, on, join_constraint, null_equality, .. } = join;
-    let plain = Join::try_new(left, right, on, None, kind, join_constraint, null_equality, false)?;
-    let joined = counts.cross_join(LogicalPlan::Join(plain))?;
+    let joined = |left, right, on, kind| {
+        Join::try_new(left, right, on, None, kind, join_constraint, null_equality, false)
+            .map(LogicalPlan::Join)
+    };
+    let plain = joined(left, right, on, kind)?;
+    let joined = if ties.is_empty() {
+        counts.cross_join(plain)?
+    } else {
+        let on = ties.into_iter().enumerate().map(|(at, (own, _))| (own, ident(key(at))));
+        joined(plain.into(), counts.build()?.into(), on.collect(), JoinType::Left)?.into()
+    };
     if kind == JoinType::LeftAnti {
         return joined.filter(is_absent)?.project(columns)?.build();
     }

@@ -16,16 +16,19 @@ mod sets;
 mod sort;
 mod steady;
 mod unnest;
+mod unspilled;
 mod wide_rows;
 mod window;
 
 use std::sync::Arc;
 
 use datafusion::error::Result;
-use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryPool};
-use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
+use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryLimit, MemoryPool};
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use datafusion::execution::{
+    SendableRecordBatchStream, SessionState, SessionStateBuilder, TaskContext,
+};
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::prelude::SessionConfig;
@@ -83,26 +86,8 @@ impl Operators {
         splitting: Splitting,
         routes: &mut Routes,
     ) -> Result<Self> {
-        let by_block = splitting == Splitting::Blocks;
-        let steady = session.config().get_extension::<Steady>();
-        let rules = |frugal| {
-            let mut rules = session.physical_optimizers().to_vec();
-            rules.push(Arc::new(SortFirst { by_block, frugal, is_steady: steady.is_some() }));
-            rules.extend(steady.clone().map(|it| it as _));
-            // Other functions are called on pieces that fit.
-            if !frugal && splitting == Splitting::Never {
-                rules.push(Arc::new(InParts));
-            }
-            if frugal {
-                rules.insert(0, Arc::new(SpillingJoins));
-                rules.push(Arc::new(Streaming::Limits));
-            }
-            rules.push(Arc::new(BoundMemory));
-            rules.extend(frugal.then(|| Arc::new(Streaming::AsOfJoins) as _));
-            rules
-        };
         let (session, frugal) =
-            (with_rules(session, rules(false)), with_rules(session, rules(true)));
+            (with_rules(session, splitting, false), with_rules(session, splitting, true));
 
         let (whole, plan) = (plan.clone(), routes.cut(plan, &session)?);
         let physical = physical(&plan, &session).await?;
@@ -143,11 +128,9 @@ impl Operators {
         let config = self.session.config().clone();
         let (plan, config) = match call.frugal {
             true => {
-                let mut session = self.frugal.clone();
-                *session.config_mut() = config.with_batch_size(self.wide_rows.frugal_batch_rows());
-                let plan = without_null_aware_joins(self.plan.clone())?;
-                let plan = distinct_counts::without_distinct_counts(plan)?;
-                (physical(&plan, &session).await?, session.config().clone())
+                let (mut session, rows) = (self.frugal.clone(), self.wide_rows.frugal_batch_rows());
+                *session.config_mut() = config.with_batch_size(rows);
+                (frugal_plan(self.plan.clone(), &session).await?, session.config().clone())
             }
             false => {
                 let config = config.with_extension(Arc::clone(&self.wide_rows));
@@ -157,7 +140,7 @@ impl Operators {
         let config = config
             .with_extension(Arc::new(CallInputs(call.inputs)))
             .with_extension(Arc::new(SourceRows(call.rows.into_iter().max().unwrap_or(0))));
-        Ok(execute_stream(plan, context(&self.session, config))?.boxed())
+        Ok(execute_stream(plan, context(Arc::clone(self.session.runtime_env()), config))?.boxed())
     }
 
     fn step_pool(&self) -> Arc<dyn MemoryPool> {
@@ -192,7 +175,7 @@ fn keeps_state(node: &LogicalPlan) -> bool {
 }
 
 /// Functions are bound when planning, so the context needs none.
-fn context(session: &SessionState, config: SessionConfig) -> Arc<TaskContext> {
+fn context(runtime: Arc<RuntimeEnv>, config: SessionConfig) -> Arc<TaskContext> {
     Arc::new(TaskContext::new(
         None,
         String::new(),
@@ -201,18 +184,64 @@ fn context(session: &SessionState, config: SessionConfig) -> Arc<TaskContext> {
         Default::default(),
         Default::default(),
         Default::default(),
-        Arc::clone(session.runtime_env()),
+        runtime,
     ))
 }
 
-fn with_rules(
-    session: &SessionState,
-    rules: Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>>,
-) -> SessionState {
+fn with_rules(session: &SessionState, splitting: Splitting, frugal: bool) -> SessionState {
+    let by_block = splitting == Splitting::Blocks;
+    let steady = session.config().get_extension::<Steady>();
+    let mut rules = session.physical_optimizers().to_vec();
+    rules.push(Arc::new(SortFirst { by_block, frugal, is_steady: steady.is_some() }));
+    rules.extend(steady.map(|it| it as _));
+    // Other functions are called on pieces that fit.
+    if !frugal && splitting == Splitting::Never {
+        rules.push(Arc::new(InParts));
+    }
+    if frugal {
+        rules.insert(0, Arc::new(SpillingJoins));
+        rules.push(Arc::new(Streaming::Limits));
+    }
+    rules.push(Arc::new(BoundMemory));
+    rules.extend(frugal.then(|| Arc::new(Streaming::AsOfJoins) as _));
     SessionStateBuilder::from(session.clone())
         .with_physical_optimizer_rules(rules)
         .with_execution_props(session.execution_props().clone())
         .build()
+}
+
+/// Runs an optimised `plan` over any tables as a function's second try does: in one partition, on
+/// operators that spill or stream, and within the memory that its `session` has.
+pub async fn run_frugally(
+    plan: LogicalPlan,
+    session: SessionState,
+) -> Result<SendableRecordBatchStream> {
+    let mut runtime = RuntimeEnvBuilder::from_runtime_env(session.runtime_env());
+    if let MemoryLimit::Finite(bytes) = session.runtime_env().memory_pool.memory_limit() {
+        // They use more than they count.
+        runtime = runtime.with_memory_pool(Arc::new(EvenPool::new(bytes / 3)));
+    }
+    let mut session = with_rules(&session, Splitting::Never, true);
+    let config = in_one_partition(session.config().clone());
+    *session.config_mut() = config.with_batch_size(WideRows::default().frugal_batch_rows());
+    let plan = frugal_plan(plan, &session).await?;
+    execute_stream(plan, context(runtime.build_arc()?, session.config().clone()))
+}
+
+pub fn in_one_partition(config: SessionConfig) -> SessionConfig {
+    let mut config = config.with_target_partitions(1);
+    let optimizer = &mut config.options_mut().optimizer;
+    // These filters are state inside a plan, and our scans cannot use them.
+    optimizer.enable_dynamic_filter_pushdown = false;
+    optimizer.enable_join_dynamic_filter_pushdown = false;
+    optimizer.enable_topk_dynamic_filter_pushdown = false;
+    optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+    config
+}
+
+async fn frugal_plan(plan: LogicalPlan, session: &SessionState) -> Result<Arc<dyn ExecutionPlan>> {
+    let plan = distinct_counts::without_distinct_counts(without_null_aware_joins(plan)?)?;
+    physical(&plan, session).await
 }
 
 /// `SessionState::create_physical_plan` would optimise the logical plan a second time.

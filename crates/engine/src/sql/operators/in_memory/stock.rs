@@ -73,8 +73,13 @@ impl Stock {
             self.template.get_or_try_init(|| physical(&self.plan, &self.session)).await?;
         let batches = Inputs(inputs.iter().map(|it| it.batch.clone()).collect());
         let config = self.session.config().clone().with_extension(Arc::new(batches));
-        let context = context(&self.session, config.with_extension(Arc::<WideRows>::default()));
+        let context = context(
+            Arc::clone(self.session.runtime_env()),
+            config.with_extension(Arc::<WideRows>::default()),
+        );
         let rows = execute_stream(reset_plan_states(Arc::clone(template))?, context)?;
+        // Each batch of a sorted aggregate's may keep megabytes alive, which nothing would count.
+        let rows = rows.map(|batch| Ok(unpin(batch?)?));
         Held::collect(schema, rows, &step.memory).await
     }
 }

@@ -25,6 +25,7 @@ use datafusion::physical_expr::window::{
 use datafusion::physical_plan::windows::{WindowExpr, WindowUDFExpr};
 use rebundle_columnar::{Scale, weight};
 
+use super::frames::Framed;
 use super::{LONG_BYTES, runs};
 
 /// A moving frame costs a pass for each of its rows, so wide ones are left to DataFusion.
@@ -42,12 +43,14 @@ pub fn standard(function: &dyn WindowExpr) -> Option<&WindowUDFExpr> {
     standard.get_standard_func_expr().as_any().downcast_ref()
 }
 
+/// Whether it is `first_value`, `last_value` or `nth_value`.
+pub fn picks_in_frames(function: &dyn WindowExpr) -> bool {
+    standard(function).is_some_and(|it| it.fun().name().ends_with("_value"))
+}
+
 /// An aggregate's `FILTER`.
 pub fn condition(function: &dyn WindowExpr) -> Option<&Arc<dyn PhysicalExpr>> {
-    match function.as_any().downcast_ref::<PlainAggregateWindowExpr>() {
-        Some(plain) => plain.filter_expr(),
-        None => function.as_any().downcast_ref::<SlidingAggregateWindowExpr>()?.filter_expr(),
-    }
+    Framed::of(function)?.window.filter_expr()
 }
 
 impl Partitions<'_> {
@@ -236,7 +239,7 @@ fn near(bound: &WindowFrameBound) -> Option<isize> {
 }
 
 /// How many rows on `lag` or `lead` looks, if that is a plain number other than zero.
-fn offset(call: &WindowUDFExpr) -> Option<isize> {
+pub fn offset(call: &WindowUDFExpr) -> Option<isize> {
     let distance = match call.args().get(1) {
         None => 1,
         Some(given) => match given.downcast_ref::<Literal>()?.value() {

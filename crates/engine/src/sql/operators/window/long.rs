@@ -18,13 +18,14 @@ use datafusion::physical_expr::window::{
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rebundle_columnar::unpinned;
-use rebundle_sql::Unspilled;
 
-use super::kernels::{condition, standard};
+use super::frames::{Framed, Frames};
+use super::kernels::{condition, picks_in_frames, standard};
 use super::totals::{Total, lists};
-use super::{Pass, Windows, run_on};
+use super::{Pass, Windows, of_partition, run_on};
 use crate::batches::{assemble, unpin, visible_bytes};
 use crate::sql::operators::bounded::{Rows, scratch};
+use crate::sql::operators::unspilled::fit;
 
 pub struct Long {
     first_row: RecordBatch,
@@ -41,7 +42,9 @@ pub struct Long {
 
 enum Function {
     Total(Total),
-    /// DataFusion's state of a function that needs only rows nearby, for that one partition.
+    /// An aggregate that needs only rows nearby.
+    Framed(Box<Frames>),
+    /// DataFusion's state of any other such function, for that one partition.
     Moving(PartitionWindowAggStates),
     /// The values that are yet to be given, of one that needs all rows of its columns at once.
     AtOnce(ArrayRef),
@@ -63,7 +66,10 @@ impl Long {
                 Some(total) => Function::Total(total),
                 None if function.uses_bounded_memory() => {
                     used.extend(columns_of(function.as_ref()));
-                    Function::Moving(Default::default())
+                    match Framed::of(function.as_ref()) {
+                        Some(aggregate) => Function::Framed(Frames::new(aggregate)?.into()),
+                        None => Function::Moving(Default::default()),
+                    }
                 }
                 None if lists(function.as_ref()) => return Ok(None),
                 None => {
@@ -89,13 +95,14 @@ impl Long {
     fn totals(&mut self) -> impl Iterator<Item = &mut Total> {
         self.functions.iter_mut().filter_map(|function| match function {
             Function::Total(total) => Some(total),
-            Function::Moving(_) | Function::AtOnce(_) => None,
+            Function::Framed(_) | Function::Moving(_) | Function::AtOnce(_) => None,
         })
     }
 
     fn moving(&mut self) -> impl Iterator<Item = &mut WindowAggState> {
         self.functions.iter_mut().filter_map(|function| match function {
             Function::Total(_) | Function::AtOnce(_) => None,
+            Function::Framed(frames) => Some(&mut frames.state),
             Function::Moving(states) => Some(&mut states[0].state),
         })
     }
@@ -113,8 +120,19 @@ impl Long {
             None => self.frames[0].is_end = true,
         }
         for (function, expr) in self.functions.iter_mut().zip(&windows.functions) {
-            if let Function::Moving(states) = function {
-                expr.evaluate_stateful(&self.frames, states, &WindowEvalContext::default())?;
+            match function {
+                Function::Framed(frames) => {
+                    let aggregate = Framed::of(expr.as_ref()).expect("it is an aggregate");
+                    frames.advance(
+                        aggregate,
+                        &self.frames[0].record_batch,
+                        self.frames[0].is_end,
+                    )?;
+                }
+                Function::Moving(states) => {
+                    expr.evaluate_stateful(&self.frames, states, &WindowEvalContext::default())?;
+                }
+                Function::Total(_) | Function::AtOnce(_) => {}
             }
         }
         let held = self.frames[0].record_batch.num_rows();
@@ -143,6 +161,7 @@ impl Long {
         let rows = rows.expect("it has been read before");
         let values = self.functions.iter_mut().map(|function| match function {
             Function::Total(total) => total.values(&rows),
+            Function::Framed(frames) => Ok(take_front(&mut frames.state.out_col, count)),
             Function::Moving(states) => Ok(take_front(&mut states[0].state.out_col, count)),
             Function::AtOnce(values) => Ok(take_front(values, count)),
         });
@@ -178,8 +197,7 @@ fn take_front(values: &mut ArrayRef, rows: usize) -> ArrayRef {
 
 /// Whether a row's value may wait for any number of later rows, which tie with it.
 fn reads_ties(function: &Arc<dyn WindowExpr>) -> bool {
-    let has_frame =
-        standard(function.as_ref()).is_none_or(|it| it.fun().name().ends_with("_value"));
+    let has_frame = standard(function.as_ref()).is_none() || picks_in_frames(function.as_ref());
     has_frame && function.get_window_frame().units != WindowFrameUnits::Rows
 }
 
@@ -187,7 +205,8 @@ impl Pass {
     /// Makes the open partition a long one, and shows it to the totals.
     pub(super) async fn begin(&mut self, mut long: Long) -> Result<Long> {
         self.open.drain(..).rev().for_each(|batch| self.unread.push_front(batch));
-        let all_move = long.functions.iter().all(|it| matches!(it, Function::Moving(_)));
+        let all_move =
+            long.functions.iter().all(|it| matches!(it, Function::Framed(_) | Function::Moving(_)));
         if all_move && !self.windows.functions.iter().any(reads_ties) {
             return Ok(long);
         }
@@ -201,16 +220,15 @@ impl Pass {
             if !long.held.is_empty() {
                 held_bytes += 2 * visible_bytes(&kept);
             }
-            let total_bytes = long.totals().map(|total| total.size()).sum();
+            let total_bytes: usize = long.totals().map(|total| total.size()).sum();
             self.memory.try_resize(held_bytes + total_bytes)?;
-            self.unspilled().fit_values(total_bytes)?;
             held.push(unpin(kept)?);
             file.append_batch(&unpin(rows)?)?;
         }
         let held = concat_batches(held[0].schema_ref(), &held)?;
         for (function, expr) in long.functions.iter_mut().zip(&self.windows.functions) {
             if let Function::AtOnce(values) = function {
-                *values = expr.evaluate(&held)?;
+                *values = of_partition(expr.as_ref(), &held)?;
             }
         }
         let file = file.finish()?.expect("a partition has a row");
@@ -239,17 +257,13 @@ impl Pass {
             // A frame cannot spill, so it may go past its share.
             let frame_bytes = visible_bytes(&long.frames[0].record_batch);
             let _counted_if_it_fits = self.memory.try_grow(frame_bytes);
-            // The rows that wait for later ones are not copied, and so count half.
-            let waiting = match &long.source {
+            let waiting: usize = match &long.source {
                 Source::Input(batches) => batches.iter().map(visible_bytes).sum(),
                 Source::Scratch { .. } => 0,
             };
-            self.unspilled().fit_rows(frame_bytes + waiting / 2)?;
+            // The frame is copied whenever it grows.
+            fit("the rows of a window's frame", frame_bytes + waiting, frame_bytes)?;
         }
-    }
-
-    fn unspilled(&self) -> Unspilled {
-        Unspilled::new(&self.context.memory_pool().memory_limit())
     }
 
     /// The next rows, if they are of the same partition as `first_row`.

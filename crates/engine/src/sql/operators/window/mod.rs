@@ -4,6 +4,7 @@
 //! spends microseconds on each partition, and most partitions on a chain have a few rows. It also
 //! never lets go of the bytes behind a view.
 
+mod frames;
 mod kernels;
 mod long;
 mod totals;
@@ -13,7 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
-use arrow::compute::{concat, concat_batches};
+use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::utils::evaluate_partition_ranges;
 use datafusion::error::Result;
@@ -26,17 +27,21 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use rebundle_columnar::{Scale, unpinned, weight};
 
+use self::frames::{Framed, Frames, Given};
 use self::kernels::Partitions;
 use self::long::Long;
 use super::WideRows;
 use super::bounded::{Operator, Rows, in_small_batches};
-use crate::batches::{BATCH_BYTES, small_slices, visible_bytes};
+use super::unspilled::fit;
+use crate::batches::{BATCH_BYTES, small_slices, unpin, visible_bytes};
 
 /// A partition with more rows or bytes is streamed, if its functions allow that.
 const LONG_ROWS: usize = 1 << 17;
 const LONG_BYTES: usize = 16 << 20;
 /// The kernels take some tens of bytes for each row, which nothing counts.
 const MAX_KERNEL_ROWS: usize = 2 * LONG_ROWS;
+/// What `first_value` and its like take for each row: its frame, and the place of its value.
+const PICKED_ROW_BYTES: usize = 32;
 
 #[derive(Debug)]
 pub struct Windows {
@@ -105,19 +110,29 @@ fn one_by_one(
     function: &dyn WindowExpr,
     memory: Option<&MemoryReservation>,
 ) -> Result<ArrayRef> {
-    let mut largest = 0;
-    let evaluate = |at: &Range<usize>| {
+    let (mut largest, mut given) = (0, Given::default());
+    for at in &partitions.ranges {
         // Even one value of text or bytes comes in a buffer of kilobytes.
-        let values = unpinned(&function.evaluate(&partitions.rows.slice(at.start, at.len()))?);
+        let values = unpinned(&of_partition(function, &partitions.rows.slice(at.start, at.len()))?);
         let bytes = weight(std::slice::from_ref(&values), 0..values.len(), Scale::Memory);
         let bytes = bytes.min(values.get_buffer_memory_size());
         // A builder leaves spare room, and joining them makes a copy.
         memory.map(|it| it.try_grow(3 * bytes.min(largest))).transpose()?;
         largest = largest.max(bytes);
-        Ok(values)
-    };
-    let values = partitions.ranges.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
-    Ok(concat(&values.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+        given.push(values)?;
+    }
+    given.joined()
+}
+
+/// The values for all `rows` of one partition.
+fn of_partition(function: &dyn WindowExpr, rows: &RecordBatch) -> Result<ArrayRef> {
+    if let Some(aggregate) = Framed::of(function) {
+        return Frames::of_all(aggregate, rows);
+    }
+    if kernels::picks_in_frames(function) {
+        fit("the frames of a window's rows", 0, rows.num_rows() * PICKED_ROW_BYTES)?;
+    }
+    function.evaluate(rows)
 }
 
 impl Operator for Windows {
@@ -185,7 +200,7 @@ impl Pass {
                 _ => last.start == 0,
             };
             if goes_on {
-                self.open.push(batch);
+                self.open.push(unpin(batch)?);
                 continue;
             }
             self.open.push(batch.slice(0, last.start));

@@ -6,23 +6,21 @@ use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Float64Array, RecordBatch, UInt64Array};
-use arrow::compute::{concat, filter};
+use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt64Array};
+use arrow::compute::{concat, filter, interleave, is_not_null};
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::error::Result;
-use datafusion::logical_expr::{Accumulator, PartitionEvaluator};
+use datafusion::logical_expr::PartitionEvaluator;
 use datafusion::physical_expr::expressions::Literal;
-use datafusion::physical_expr::window::{
-    AggregateWindowExpr, PlainAggregateWindowExpr, SlidingAggregateWindowExpr,
-    StandardWindowFunctionExpr,
-};
+use datafusion::physical_expr::window::StandardWindowFunctionExpr;
 use datafusion::physical_plan::windows::WindowExpr;
 use itertools::Itertools;
-use rebundle_columnar::unpinned;
+use rebundle_columnar::{Scale, unpinned, weight};
 use rebundle_sql::LISTING;
 
-use super::kernels::{condition, standard};
+use super::frames::{Framed, Given, Kept, repeated};
+use super::kernels::{offset, standard};
 use super::{run_on, runs};
 
 pub struct Total {
@@ -34,17 +32,29 @@ pub struct Total {
 }
 
 enum State {
-    Aggregate(Box<dyn Accumulator>),
+    Aggregate(Kept),
     /// `first_value` or `last_value` of the partition, as far as it has been seen.
     Edge(Box<dyn PartitionEvaluator>, Option<ArrayRef>),
     /// What those become for the second pass.
     Constant(ScalarValue),
     Tiles(usize),
+    Lead(Lead),
     /// `cume_dist`, or else `percent_rank`.
     Share {
         is_cumulative: bool,
         peers: Peers,
     },
+}
+
+/// `lead ... IGNORE NULLS`, which keeps only the values that are not null. DataFusion's looks through
+/// all later rows for each row that has no value to find.
+struct Lead {
+    /// The place among those values of the one that a row gets, unless it has a value itself.
+    next: usize,
+    found: Given,
+    bytes: usize,
+    /// All that were found, once the second pass has begun.
+    all: Option<ArrayRef>,
 }
 
 /// The runs of rows that the order cannot tell apart, if they reach the end of a batch.
@@ -65,7 +75,12 @@ impl Total {
     pub fn add(&mut self, rows: &RecordBatch) -> Result<()> {
         let function = self.function.as_ref();
         match &mut self.state {
-            State::Aggregate(state) => state.update_batch(&arguments(function, rows)?)?,
+            State::Aggregate(state) => {
+                let arguments =
+                    Framed::of(function).expect("it is an aggregate").arguments(rows)?;
+                state.add(&arguments, 0..rows.num_rows(), self.rows)?;
+            }
+            State::Lead(lead) => lead.add(function.evaluate_args(rows)?.swap_remove(0))?,
             State::Edge(pick, picked) => {
                 let values = function.evaluate_args(rows)?.swap_remove(0);
                 let values =
@@ -81,7 +96,11 @@ impl Total {
     }
 
     pub fn size(&self) -> usize {
-        if let State::Aggregate(state) = &self.state { state.size() } else { 0 }
+        match &self.state {
+            State::Aggregate(state) => state.size(),
+            State::Lead(lead) => lead.bytes,
+            _ => 0,
+        }
     }
 
     /// The second pass, in the same batches.
@@ -89,7 +108,7 @@ impl Total {
         let (all, places) = (self.rows, self.given..self.given + rows.num_rows());
         let values: ArrayRef = match &mut self.state {
             State::Aggregate(state) => {
-                self.state = State::Constant(state.evaluate()?);
+                self.state = State::Constant(state.value()?);
                 return self.values(rows);
             }
             State::Edge(_, picked) => {
@@ -97,7 +116,8 @@ impl Total {
                 self.state = State::Constant(ScalarValue::try_from_array(picked, 0)?);
                 return self.values(rows);
             }
-            State::Constant(value) => value.to_array_of_size(places.len())?,
+            State::Constant(value) => repeated(value, places.len())?,
+            State::Lead(lead) => lead.values(self.function.as_ref(), rows)?,
             State::Tiles(tiles) => {
                 let tiles = places.clone().map(|row| tile(row, all, *tiles) as u64 + 1);
                 Arc::new(UInt64Array::from_iter_values(tiles))
@@ -120,18 +140,14 @@ impl Total {
 }
 
 pub fn lists(function: &dyn WindowExpr) -> bool {
-    let growing =
-        function.as_any().downcast_ref().map(PlainAggregateWindowExpr::get_aggregate_expr);
-    let moving =
-        function.as_any().downcast_ref().map(SlidingAggregateWindowExpr::get_aggregate_expr);
-    growing.or(moving).is_some_and(|it| LISTING.contains(&it.fun().name()))
+    Framed::of(function).is_some_and(|it| LISTING.contains(&it.aggregate.fun().name()))
 }
 
 impl State {
     fn new(function: &dyn WindowExpr) -> Result<Option<Self>> {
-        if let Some(total) = function.as_any().downcast_ref::<PlainAggregateWindowExpr>() {
-            let is_small = total.is_constant_in_partition() && !lists(function);
-            return is_small.then(|| total.get_accumulator().map(Self::Aggregate)).transpose();
+        if let Some(total) = Framed::of(function) {
+            let is_small = total.window.is_constant_in_partition() && !lists(function);
+            return is_small.then(|| Kept::new(total).map(Self::Aggregate)).transpose();
         }
         let Some(call) = standard(function) else { return Ok(None) };
         let frame = function.get_window_frame();
@@ -139,6 +155,12 @@ impl State {
         Ok(match call.fun().name() {
             "first_value" | "last_value" if is_whole => {
                 Some(Self::Edge(call.create_evaluator()?, None))
+            }
+            "lag" | "lead" if call.ignore_nulls() => {
+                let next = offset(call).and_then(|it| usize::try_from(it).ok()?.checked_sub(1));
+                next.map(|next| {
+                    Self::Lead(Lead { next, found: Given::default(), bytes: 0, all: None })
+                })
             }
             "ntile" => call.expressions().first().and_then(|tiles| {
                 let tiles = tiles.downcast_ref::<Literal>()?.value().cast_to(&DataType::UInt64);
@@ -150,6 +172,29 @@ impl State {
             }
             _ => None,
         })
+    }
+}
+
+impl Lead {
+    fn add(&mut self, values: ArrayRef) -> Result<()> {
+        let found = unpinned(&filter(&values, &is_not_null(&values)?)?);
+        self.bytes += weight(std::slice::from_ref(&found), 0..found.len(), Scale::Memory);
+        self.found.push(found)
+    }
+
+    fn values(&mut self, function: &dyn WindowExpr, rows: &RecordBatch) -> Result<ArrayRef> {
+        let all = match &mut self.all {
+            Some(all) => all,
+            none => none.insert(std::mem::take(&mut self.found).joined()?),
+        };
+        // A row that is alone has no neighbour.
+        let default = function.evaluate(&rows.slice(0, 1))?;
+        let has_value = is_not_null(&function.evaluate_args(rows)?[0])?;
+        let picks = has_value.values().iter().map(|has_value| {
+            self.next += usize::from(has_value);
+            if self.next < all.len() { (0, self.next) } else { (1, 0) }
+        });
+        Ok(unpinned(&interleave(&[&*all, &default], &picks.collect_vec())?))
     }
 }
 
@@ -181,12 +226,4 @@ fn tile(row: usize, rows: usize, tiles: usize) -> usize {
         Some(beyond) => larger + beyond / size,
         None => row / (size + 1),
     }
-}
-
-/// Those of an aggregate, in the rows that pass its `FILTER`.
-fn arguments(function: &dyn WindowExpr, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
-    let values = function.evaluate_args(rows)?;
-    let Some(condition) = condition(function) else { return Ok(values) };
-    let passed = condition.evaluate(rows)?.into_array(rows.num_rows())?;
-    Ok(values.iter().map(|values| filter(values, passed.as_boolean())).try_collect()?)
 }
