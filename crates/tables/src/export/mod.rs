@@ -1,8 +1,8 @@
 //! Copies one version of a table into a folder: all of it, or nothing.
 
+mod reshape;
 mod rewrite;
 mod staging;
-mod widen;
 
 use std::fs::File;
 use std::io::Write;
@@ -22,9 +22,9 @@ use rebundle_sources::checksums;
 
 use serde::Serialize;
 
+use self::reshape::reshape;
 use self::rewrite::Rewrite;
 use self::staging::Staging;
-use self::widen::widen;
 use crate::steps::{Progress, for_each_file};
 use crate::stores::{Content, inputs, read_problem};
 
@@ -130,9 +130,9 @@ async fn copy_version(
                 Some(rewrite) => rewrite.write(input, file).await?,
                 None => copy(input, record, file).await?,
             }
-            let reshape = move |path: &Path| schema.map_or(Ok(()), |it| widen(path, &it));
-            let widened = move || files.make(&name, reshape)?.map(|()| name);
-            tokio::task::spawn_blocking(widened).await?
+            let finish = move |path: &Path| schema.map_or(Ok(()), |it| reshape(path, &it));
+            let finished = move || files.make(&name, finish)?.map(|()| name);
+            tokio::task::spawn_blocking(finished).await?
         }
     });
     let names = names.await?;

@@ -23,7 +23,7 @@ pub struct Rewrite {
 
 impl Rewrite {
     /// None unless the files' columns differ from each other, or from their Iceberg or Delta table's,
-    /// or lack a type that the source gives them.
+    /// or lack a name, a place or a type that the source gives them.
     pub async fn of(inputs: &[Input], columns: &[SourceColumn]) -> anyhow::Result<Option<Self>> {
         let stored = for_each_file("inspecting", inputs.to_vec(), &(), |input| async move {
             anyhow::Ok(footer(&input).await?.schema().clone())
@@ -80,6 +80,9 @@ fn is_needed(
     Ok(projections.iter().any(|it| !it.is_empty())
         || own.iter().flatten().any(|it| it.ty == null && is_typed(&it.name))
         || !own.iter().map(Vec::as_slice).chain(declared).all_equal()
+        || own
+            .iter()
+            .any(|all| all.iter().map(|it| &it.name).ne(columns.iter().map(|it| &it.name)))
         || !are_spelt_alike)
 }
 

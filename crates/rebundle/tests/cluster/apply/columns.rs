@@ -4,6 +4,7 @@ use rebundle_model::api::apply::ApplyStatus;
 use rebundle_testkit::{Cluster, numbers};
 
 use super::{apply, changes, model};
+use crate::imports::write_query;
 
 const N_FIRST: &str = "select block_number, n * 2 as n, n * 7 as fee from numbers";
 const FEE_FIRST: &str = "select block_number, n * 7 as fee, n * 2 as n from numbers";
@@ -103,4 +104,35 @@ rows = catalog.load_table('default.a').scan().to_arrow()
 assert rows.column_names == ['block_number', 'fee', 'n']
 assert (max(rows['fee'].to_pylist()), max(rows['n'].to_pylist())) == (29 * 7, 29 * 2)";
     crate::manual::run_python(&cluster, script);
+}
+
+/// The names of the columns in each file of an export.
+fn exported(cluster: &Cluster, table: &str) -> Vec<String> {
+    cluster.ok(&format!("export {table} {table}_out"));
+    let batches = rebundle_testkit::read_parquet(&cluster.path(&format!("{table}_out")));
+    batches
+        .iter()
+        .map(|it| itertools::join(it.schema().fields().iter().map(|it| it.name()), " "))
+        .collect()
+}
+
+#[test]
+fn every_exported_file_has_the_new_order() {
+    let cluster = with_a(N_FIRST);
+    model(&cluster, "a.sql", FEE_FIRST);
+    apply(&cluster, "");
+    assert_eq!(exported(&cluster, "a"), ["block_number fee n"; 3]);
+    cluster.ok("import again a_out");
+    assert_eq!(cluster.numbers("again"), numbers(0..3, |n| n * 2));
+}
+
+#[test]
+fn a_sources_export_has_its_order_once_the_files_that_gave_that_are_gone() {
+    let cluster = Cluster::start("");
+    write_query(&cluster, "first/x__0_to_999", "select 5 as block_number, 1 as n, 2 as fee");
+    write_query(&cluster, "later/x__1000_to_1999", "select 1005 as block_number, 2 as fee, 1 as n");
+    cluster.ok("import t first");
+    cluster.ok("import t later --append");
+    cluster.ok("declare t --keep-from 1000");
+    assert_eq!(exported(&cluster, "t"), [header(&cluster, "t")]);
 }

@@ -1,6 +1,6 @@
-//! Gives an exported file the columns that its table has now.
+//! Gives an exported file the columns that its table has now, in their order.
 //!
-//! Most readers of a folder take the columns of its first file, and silently drop any others.
+//! Most readers of a folder take the columns of its first file, and silently drop any others. A load may go by position.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -14,20 +14,25 @@ use datafusion::parquet::arrow::arrow_writer::ArrowWriterOptions;
 
 use crate::query::parquet_properties;
 
-/// Leaves a file that has them all as it is.
-pub fn widen(path: &Path, schema: &SchemaRef) -> anyhow::Result<()> {
+/// Leaves a file that has them so as it is.
+pub fn reshape(path: &Path, schema: &SchemaRef) -> anyhow::Result<()> {
     let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(path)?)?;
-    if schema.fields().iter().all(|field| reader.schema().index_of(field.name()).is_ok()) {
+    if schema.fields().iter().map(|it| it.name()).eq(reader
+        .schema()
+        .fields()
+        .iter()
+        .map(|it| it.name()))
+    {
         return Ok(());
     }
     let exact = CastOptions { safe: false, ..CastOptions::default() };
-    let wider = path.with_extension("wider");
+    let reshaped = path.with_extension("reshaped");
     // As in the files that runs write, so that readers give all of them the same types.
     let options = ArrowWriterOptions::new()
         .with_properties(parquet_properties())
         .with_skip_arrow_metadata(true);
     let mut writer =
-        ArrowWriter::try_new_with_options(File::create(&wider)?, schema.clone(), options)?;
+        ArrowWriter::try_new_with_options(File::create(&reshaped)?, schema.clone(), options)?;
     for batch in reader.build()? {
         let batch = batch?;
         let columns =
@@ -38,5 +43,5 @@ pub fn widen(path: &Path, schema: &SchemaRef) -> anyhow::Result<()> {
         writer.write(&RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)?)?;
     }
     writer.close()?;
-    Ok(fs::rename(wider, path)?)
+    Ok(fs::rename(reshaped, path)?)
 }
