@@ -8,7 +8,9 @@ import subprocess
 import tempfile
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import timedelta
+from decimal import Decimal
 from importlib import metadata
+from numbers import Integral, Rational, Real
 from typing import IO, Any
 
 from .errors import (
@@ -80,7 +82,20 @@ def as_text(name: str, value: object) -> str:
         raise Refused(f"`{name}` is bytes; give it as text, such as `'0x' + value.hex()`")
     if value is None or (isinstance(value, Iterable) and not isinstance(value, str)):
         raise Refused(f"`{name}` must be one text or number, not {value!r:.80}")
+    if isinstance(value, Decimal):
+        return format(value, "f")
+    if isinstance(value, Real) and not isinstance(value, Integral):
+        return plain_float(value)
     return str(value)
+
+
+def plain_float(value: Real) -> str:
+    """SQL takes only plain digits for a number, and without a point for an integer."""
+    number = Decimal(str(float(value) if isinstance(value, Rational) else value))
+    if not number.is_finite():
+        return str(value)
+    digits = format(number, "f")
+    return digits if "." in digits else digits + ".0"
 
 
 def exit_code(child: "subprocess.Popen[str]") -> int | None:

@@ -270,6 +270,13 @@ raises(rebundle.Refused, 'is empty', cluster.apply, 'p', select=[], param={'by':
 raises(rebundle.Refused, 'is empty', cluster.decode, 'x.json', out='p', address=())
 from datetime import timedelta
 assert list(rebundle.command.flags({'param': {'by': timedelta(hours=1)}})) == ['--param=by=1:00:00']
+from decimal import Decimal
+from fractions import Fraction
+import numpy
+open('f.sql', 'w').write('select block_number, $x as x from numbers')
+for x in 5e-05, -1e18, 1.5e300, numpy.float32(2**-14), Decimal('5E-7'), Fraction(1, 4):
+    cluster.run('f.sql', into='floats', param={'x': x})
+    assert cluster.query('select distinct x from floats')['x'].to_pylist() == [float(Fraction(str(x)))], x
 raises(rebundle.Refused, 'is bytes', cluster.apply, 'p', param={'by': b'3'})
 for value in None, [3], {3}, range(3):
     raises(rebundle.Refused, 'one text or number', cluster.apply, 'p', param={'by': value})
