@@ -209,7 +209,7 @@ async fn dispatch(command: Command, global: &Global) -> anyhow::Result<()> {
 
         Command::Run(args) => submit::run(global, args).await,
         Command::Apply(args) => apply::apply(global, args).await,
-        Command::Decode(args) => decode::decode(global, args),
+        Command::Decode(args) => decode::decode(global, args).await,
         Command::Status(args) => runs::status(global, args).await,
         Command::Wait(args) => runs::wait(global, args).await,
         Command::Cancel { runs } => runs::cancel(global, &runs).await,

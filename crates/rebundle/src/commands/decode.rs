@@ -5,13 +5,15 @@ use std::path::{Path, PathBuf};
 
 use itertools::Itertools;
 use rebundle_model::api::runs::MAX_FUNCTION_BYTES;
+use rebundle_model::schema::Columns;
+use rebundle_model::table::TablePin;
 use rebundle_model::{Problem, TableName};
 use serde::Serialize;
 
 use crate::global::Global;
 use crate::output::{counted, note, printable};
 use crate::project::checksum;
-use crate::project::decoding::{Sources, models, quoted};
+use crate::project::decoding::{HASH, Sources, models, quoted};
 use crate::text_file::read_text;
 
 #[derive(clap::Args)]
@@ -55,7 +57,7 @@ struct Decoded {
     left_out: Vec<String>,
 }
 
-pub fn decode(global: &Global, args: DecodeArgs) -> anyhow::Result<()> {
+pub async fn decode(global: &Global, args: DecodeArgs) -> anyhow::Result<()> {
     let DecodeArgs { abis, out, address, children_of, logs, traces, transactions, blocks } = args;
     let stem = |path: &Path| path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     let read =
@@ -63,7 +65,12 @@ pub fn decode(global: &Global, args: DecodeArgs) -> anyhow::Result<()> {
     let files: Vec<_> = read.try_collect()?;
     let (items, left_out): (Vec<_>, _) = rebundle_abi::list(&files)?.into_iter().partition_result();
     let addresses = address.into_iter().unique().collect();
-    let sources = Sources { logs, traces, transactions, blocks, addresses, children_of };
+    let transactions_hash = match &transactions {
+        Some(table) => own_hash(global, &table.replace('"', "")).await,
+        None => HASH,
+    };
+    let sources =
+        Sources { logs, traces, transactions, transactions_hash, blocks, addresses, children_of };
     let models = models(&files[0].0, &items, &sources);
     if models.is_empty() {
         Err(Problem::invalid("the ABI has no event that can be decoded")
@@ -89,6 +96,33 @@ pub fn decode(global: &Global, args: DecodeArgs) -> anyhow::Result<()> {
     global.show(&decoded, |it| {
         format!("Wrote {} to {}", counted(it.written.len() as u64, "model"), out.display())
     })
+}
+
+/// What a `table` of transactions calls their hashes: `hash` in most exports but cryo's. Only the cluster can tell.
+/// Without it the name is cryo's, which an apply refuses if it is wrong.
+async fn own_hash(global: &Global, table: &str) -> &'static str {
+    if global.connection().is_err() {
+        return HASH;
+    }
+    let all = async { global.client()?.tables().await }.await.unwrap_or_else(|error| {
+        note(format_args!(
+            "warning: cannot see `{table}`, so its hash is taken to be `{HASH}`: {error}"
+        ));
+        Vec::new()
+    });
+    let name = table.parse::<TableName>().ok();
+    let pins = || all.iter().map(|it| &it.pin);
+    // `apply --namespace` may place a bare name anywhere.
+    let meant = match pins().find(|it| Some(&it.name) == name.as_ref()) {
+        Some(pin) => vec![pin],
+        None => pins().filter(|it| it.name.name() == table).collect(),
+    };
+    let has = |pin: &TablePin, column: &str| match &pin.columns {
+        Columns::Imported(all) => all.iter().any(|it| it.name == column),
+        Columns::Target(all) => all.iter().any(|it| it.name == column),
+    };
+    let is_plain = !meant.is_empty() && meant.iter().all(|it| has(it, "hash") && !has(it, HASH));
+    if is_plain { "hash" } else { HASH }
 }
 
 fn first_line(sql: &str) -> String {

@@ -4,11 +4,16 @@ use itertools::Itertools;
 use rebundle_abi::{Listed, Outputs};
 use rebundle_model::schema::PARTITION_FIELD;
 
+/// The column with a transaction's hash.
+pub const HASH: &str = "transaction_hash";
+
 /// Each table is written as SQL names it.
 pub struct Sources {
     pub logs: String,
     pub traces: Option<String>,
     pub transactions: Option<String>,
+    /// The column in which those have their own hashes.
+    pub transactions_hash: &'static str,
     pub blocks: Option<String>,
     /// In hex, with `0x`.
     pub addresses: Vec<String>,
@@ -68,12 +73,12 @@ fn sql(item: &Listed, sources: &Sources) -> String {
     let mut columns = vec![(format!("to_address(s.{address})"), "contract_address".to_owned())];
     let mut add =
         |value: &str, name: &str| columns.push((value.to_owned(), format!("{kind}_{name}")));
-    let (hash, mut joins) = (&hash_in("s"), String::new());
+    let (hash, mut joins) = (&hash_in("s", HASH), String::new());
     if item.is_event {
         add(hash, "tx_hash");
         add("s.log_index", "index");
     } else {
-        add("s.error IS NULL AND u.frame IS NULL", "success");
+        add(&format!("{} IS NULL AND u.frame IS NULL", error_in("s.error")), "success");
         joins += &undone_calls(from, &text(&item.signature));
         add(hash, "tx_hash");
         add("s.trace_address", "trace_address");
@@ -89,15 +94,16 @@ fn sql(item: &Listed, sources: &Sources) -> String {
         // Some nodes number transactions otherwise in their logs than in their blocks.
         joins += &format!(
             "\nLEFT JOIN {transactions} t ON t.block_number = s.block_number AND {} = {hash}",
-            hash_in("t")
+            hash_in("t", sources.transactions_hash)
         );
     }
     let mut arguments =
         item.fields.iter().map(|it| (format!("e[{}]", text(it)), it.clone())).collect_vec();
     if let Some(Outputs { types, fields, .. }) = &item.outputs {
         decoded += &format!(
-            ",\n        decode_abi({}, CASE WHEN error IS NULL THEN result_output END) AS o",
-            text(types)
+            ",\n        decode_abi({}, CASE WHEN {} IS NULL THEN result_output END) AS o",
+            text(types),
+            error_in("error")
         );
         for (place, field) in fields.iter().enumerate() {
             let name =
@@ -128,8 +134,13 @@ fn sql(item: &Listed, sources: &Sources) -> String {
 }
 
 /// Bytes, whether the table has those or hex text.
-fn hash_in(table: &str) -> String {
-    format!("unhex(hex({table}.transaction_hash))")
+fn hash_in(table: &str, column: &str) -> String {
+    format!("unhex(hex({table}.{column}))")
+}
+
+/// Null if there is none, which a column without nulls spells as empty text.
+fn error_in(column: &str) -> String {
+    format!("nullif({column}, '')")
 }
 
 /// A trace's address in any spelling, such as `0_12` or `[0, 12]`, as `.0.12.`. A transaction's own is `.`.
@@ -142,7 +153,7 @@ fn frame_in(table: &str) -> String {
 /// Joins as `u` the calls that a caller's revert has undone. A trace has an error only in the frame that failed.
 fn undone_calls(traces: &str, signature: &str) -> String {
     // Each address is spelt before the join, since one transaction may have millions of pairs.
-    let (hash, frame) = (hash_in("s"), frame_in("s"));
+    let (hash, frame, error) = (hash_in("s", HASH), frame_in("s"), error_in("s.error"));
     let frames = format!(
         "SELECT s.block_number, {hash} AS hash,
             {frame} AS frame
@@ -155,7 +166,7 @@ LEFT JOIN (
     FROM (
         {frames} WHERE decode_call({signature}, s.action_input) IS NOT NULL
     ) c JOIN (
-        {frames} WHERE s.error IS NOT NULL
+        {frames} WHERE {error} IS NOT NULL
     ) f ON f.block_number = c.block_number AND f.hash = c.hash AND starts_with(c.frame, f.frame)
 ) u ON u.block_number = s.block_number AND u.hash = {hash}
     AND u.frame = {frame}"

@@ -184,6 +184,25 @@ fn a_log_gets_the_transaction_with_its_hash_whatever_their_indexes() {
 }
 
 #[test]
+fn transactions_may_call_their_hash_just_that() {
+    let cluster = Cluster::start("");
+    cluster.write("c.json", r#"["event Paused()"]"#);
+    let log = format!("0, {}, '{}', event_topic('Paused()')", word(1), address(1));
+    let log = [log + &", null::bytea".repeat(4)];
+    let sent = [format!("{}, '{}', '{}'", word(1), address(7), address(1))];
+    // The first is found in the only namespace that has such a table.
+    for namespace in ["base", "default"] {
+        let columns = "log_index, transaction_hash, address, topic0, topic1, topic2, topic3, data";
+        import(&cluster, &format!("{namespace}.logs"), columns, &log);
+        import(&cluster, &format!("{namespace}.txs"), "hash, from_address, to_address", &sent);
+        cluster.ok("decode c.json --out p --transactions txs");
+        cluster.ok(&format!("apply p --namespace {namespace}"));
+        let senders = format!("query 'select evt_tx_from as s from {namespace}.c_evt_paused'");
+        assert_eq!(cluster.json::<Value>(&senders), json!([{"s": address(7)}]));
+    }
+}
+
+#[test]
 fn a_call_that_a_callers_revert_undoes_is_no_success_and_a_solidity_function_has_its_outputs() {
     let cluster = Cluster::start("");
     let source =
@@ -201,15 +220,18 @@ fn a_call_that_a_callers_revert_undoes_is_no_success_and_a_solidity_function_has
         (3, &[1, 0], false),
     ];
     type Spelling = fn(&[u8]) -> String;
-    let spellings: [(&str, Spelling); 2] = [
-        ("cryo", |it| format!("'{}'", itertools::join(it, "_"))),
-        ("lists", |it| format!("{it:?}::bigint[]")),
+    let joined: Spelling = |it| format!("'{}'", itertools::join(it, "_"));
+    let spellings: [(&str, Spelling, [&str; 2]); 4] = [
+        ("cryo", joined, ["null::text", "'Reverted'"]),
+        ("lists", |it| format!("{it:?}::bigint[]"), ["null::text", "'Reverted'"]),
+        ("without_nulls", joined, ["''", "'Reverted'"]),
+        ("unlabelled", joined, ["''::bytea", "'Reverted'::bytea"]),
     ];
-    for (traces, spelt) in spellings {
+    for (traces, spelt, errors) in spellings {
         let rows =
             Vec::from_iter(calls.iter().enumerate().map(|(n, (hash, place, has_failed))| {
                 let input = format!("unhex(hex(call_selector('pay(uint8)')) || '{n:064x}')");
-                let error = if *has_failed { "'Reverted'" } else { "null::text" };
+                let error = errors[usize::from(*has_failed)];
                 format!(
                     "{}, {}, '{}', {input}, {}, {error}",
                     word(*hash),
