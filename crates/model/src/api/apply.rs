@@ -16,6 +16,7 @@ use utoipa::ToSchema;
 use super::refresh::TableRefresh;
 use super::runs::{FunctionRun, RunState};
 use super::stages::{Comparison, SwitchRequest};
+use crate::schema::ColumnType;
 use crate::{Problem, RunId, StageName, TableName, UnixMillis, UserName};
 
 pub const MAX_MODELS: usize = 10_000;
@@ -58,6 +59,37 @@ pub struct Model {
     pub file: String,
     /// Without the options that describe one submit, such as `rewrite`.
     pub run: FunctionRun,
+    /// Columns that it must give, or else be a fault.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub contract: BTreeMap<String, TypeFamily>,
+}
+
+/// The types that one warehouse's type may be here.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum TypeFamily {
+    /// Also a decimal without places.
+    Integer,
+    Float,
+    Boolean,
+    /// Of characters or of bytes.
+    String,
+    /// A date or a timestamp.
+    Time,
+}
+
+impl TypeFamily {
+    pub fn has(self, ty: &ColumnType) -> bool {
+        use ColumnType as Type;
+        match self {
+            Self::Integer => matches!(ty, Type::Int | Type::Long | Type::Decimal { scale: 0, .. }),
+            Self::Float => matches!(ty, Type::Float | Type::Double),
+            Self::Boolean => matches!(ty, Type::Boolean),
+            Self::String => matches!(ty, Type::String | Type::Binary | Type::Fixed(_)),
+            Self::Time => matches!(ty, Type::Date | Type::Timestamp | Type::Timestamptz),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -5,6 +5,7 @@ pub mod decoding;
 mod header;
 mod origin;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use rebundle_model::api::apply::{ApplyRequest, Fault, Model};
@@ -67,7 +68,7 @@ fn read_folder(
             header::with(options, function, &entry.path().with_file_name(""), into, namespace)
         });
         match run {
-            Ok(run) => request.models.push(Model { file, run }),
+            Ok(run) => request.models.push(Model { file, run, contract: BTreeMap::new() }),
             Err(problem) => request.faults.push(Fault { file, table: table.ok(), problem }),
         }
     }

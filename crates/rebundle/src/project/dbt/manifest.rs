@@ -5,6 +5,7 @@ use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
+use indexmap::IndexMap;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -65,6 +66,16 @@ pub struct Node {
     #[serde(default)]
     pub depends_on: Dependencies,
     pub config: Config,
+    /// In the order of its YAML.
+    #[serde(default)]
+    pub columns: IndexMap<String, Column>,
+}
+
+#[derive(Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub data_type: Option<String>,
+    pub quote: Option<bool>,
 }
 
 impl Node {
@@ -87,6 +98,13 @@ pub struct Config {
     pub sql_header: Option<String>,
     pub delimiter: Option<String>,
     pub column_types: Option<BTreeMap<String, String>>,
+    pub contract: Option<ContractConfig>,
+}
+
+#[derive(Deserialize)]
+pub struct ContractConfig {
+    #[serde(default)]
+    pub enforced: bool,
 }
 
 #[derive(Deserialize)]

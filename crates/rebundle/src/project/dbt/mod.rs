@@ -2,6 +2,7 @@
 //!
 //! A setting that changes the rows of a new build is honoured, or its model is refused.
 
+mod contract;
 mod incremental;
 mod manifest;
 mod relations;
@@ -11,15 +12,15 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use rebundle_model::api::apply::{Fault, Model};
-use rebundle_model::api::runs::FunctionRun;
 use rebundle_model::plan::{Dialect, Function, Language};
 use rebundle_model::{Problem, TableName};
 use rebundle_tables::Seed;
 use regex::Regex;
 
+use self::contract::Contract;
 use self::incremental::Compilation;
 use self::manifest::{Config, Key, Manifest, Node, Results};
-use self::relations::{PASSED_OVER, Relation, Relations};
+use self::relations::{PASSED_OVER, QUOTED, Relation, Relations};
 use super::{Project, header};
 use crate::output::note;
 
@@ -42,10 +43,10 @@ pub fn read(path: &Path, dialect: Option<Dialect>) -> Result<Project, Problem> {
         root: path.parent().unwrap_or(path).join(".."),
         project_name: metadata.project_name.as_deref(),
         bare_decimal: match metadata.adapter_type.as_deref() {
-            Some("duckdb") => "decimal(18, 3)",
-            Some("bigquery") => "decimal(38, 9)",
-            Some("postgres") => "decimal(38, 18)",
-            _ => "decimal",
+            Some("duckdb") => Some("decimal(18, 3)"),
+            Some("bigquery") => Some("decimal(38, 9)"),
+            Some("postgres") => None,
+            _ => Some("decimal(38, 0)"),
         },
         relations: Relations::of(&manifest),
         compilation: Compilation { macros, arguments: results.map(|it| it.args) },
@@ -69,8 +70,8 @@ pub fn read(path: &Path, dialect: Option<Dialect>) -> Result<Project, Problem> {
     }
     for node in of_type("model") {
         let (file, table) = (node.original_file_path.clone(), table_of(node));
-        match table.clone().and_then(|into| reader.run(node, into)) {
-            Ok(run) => project.request.models.push(Model { file, run }),
+        match table.clone().and_then(|into| reader.model(node, into)) {
+            Ok(model) => project.request.models.push(model),
             Err(problem) => project.request.faults.push(Fault { file, table: table.ok(), problem }),
         }
     }
@@ -90,8 +91,8 @@ struct Reader<'a> {
     dialect: Dialect,
     root: PathBuf,
     project_name: Option<&'a str>,
-    /// What its warehouse means by a `decimal` without digits.
-    bare_decimal: &'a str,
+    /// What its warehouse means by a `decimal` without digits. None if that has any number of them.
+    bare_decimal: Option<&'a str>,
     relations: Relations,
     compilation: Compilation<'a>,
     /// By their `schema.table`.
@@ -118,14 +119,14 @@ impl Reader<'_> {
         let mut types = column_types.clone().unwrap_or_default();
         for ty in types.values_mut() {
             if ["decimal", "numeric"].iter().any(|it| ty.trim().eq_ignore_ascii_case(it)) {
-                *ty = self.bare_decimal.into();
+                *ty = self.bare_decimal.unwrap_or("decimal(38, 18)").into();
             }
         }
         let delimiter = delimiter.as_deref().unwrap_or(",");
         Ok((table_of(node)?, Seed::read(&self.file_of(node), delimiter, &types)?))
     }
 
-    fn run(&self, node: &Node, into: TableName) -> Result<FunctionRun, Problem> {
+    fn model(&self, node: &Node, into: TableName) -> Result<Model, Problem> {
         if node.language.as_deref().is_some_and(|it| it != "sql") {
             return Err(
                 Problem::invalid("dbt's Python models cannot be run").hint("disable it in dbt")
@@ -157,11 +158,13 @@ impl Reader<'_> {
         let text = self.relations.without_catalogs(sql);
         let (injected, rest) = text.split_at(injected_bytes(&text));
         let options = header::parse(&format!("{rest}\n;{injected}"), Language::Sql)?;
+        let contract = Contract::of(node, self.dialect, self.bare_decimal)?;
+        let text = contract.around(text);
         let function = Function { dialect: self.dialect, ..Function::new(Language::Sql, text) };
         let folder = self.file_of(node).with_file_name("");
         let mut run = header::with(options, function, &folder, into, None)?;
         run.unique.extend(unique_key(&node.config, &run.unique)?);
-        Ok(run)
+        Ok(Model { file: node.original_file_path.clone(), run, contract: contract.families })
     }
 }
 
@@ -171,7 +174,7 @@ fn injected_bytes(sql: &str) -> usize {
         Regex::new(r"^\s*(?:with|,)\s*__dbt__cte__\w+ as \(").expect("it is valid")
     });
     static BRACKET: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(&format!(r#"(?s){PASSED_OVER}|"[^"]*"|[()]"#)).expect("it is valid")
+        Regex::new(&format!("(?s){PASSED_OVER}|{QUOTED}|[()]")).expect("it is valid")
     });
     let mut end = 0;
     while let Some(head) = HEAD.find(&sql[end..]) {

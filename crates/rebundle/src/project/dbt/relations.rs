@@ -9,7 +9,10 @@ use regex::{Captures, Regex};
 use super::manifest::{Manifest, Node};
 
 /// Texts and comments.
-pub const PASSED_OVER: &str = r"'[^']*'|--[^\n]*|/\*.*?\*/";
+pub const PASSED_OVER: &str =
+    r"'[^']*'|\b[eE]'(?:\\.|''|[^'\\])*'|\B\$\w*\$.*?\$\w*\$|--[^\n]*|/\*.*?\*/";
+/// A name in quotes, which may have any of their marks.
+pub const QUOTED: &str = r#""[^"]*"|`[^`]*`"#;
 
 /// A table's name in dbt's warehouse, in lower case.
 #[derive(PartialEq, Eq)]
@@ -58,8 +61,9 @@ impl Relations {
         let names = all.into_iter().map(regex::escape);
         let names =
             names.flat_map(|it| [format!("\"{it}\""), format!("`{it}`"), format!(r"\b{it}")]);
-        let (names, part) = (names.chain([r"\b\B".into()]).join("|"), r#"("[^"]*"|`[^`]*`|\w+)"#);
-        let pattern = format!(r"(?is){PASSED_OVER}|(?:({names})\s*\.\s*)?({part}\s*\.\s*{part})");
+        let (names, part) = (names.chain([r"\b\B".into()]).join("|"), format!(r"({QUOTED}|\w+)"));
+        let pattern =
+            format!(r"(?is){PASSED_OVER}|(?:({names})\s*\.\s*)?({part}\s*\.\s*{part})|{QUOTED}");
         Self {
             pattern: Regex::new(&pattern).expect("the names are escaped"),
             catalogs: BTreeMap::new(),
@@ -104,5 +108,14 @@ mod tests {
             relations.without_catalogs(&format!(r#"{kept}from "hive"."dex"."t" join HIVE.nft.t"#)),
             format!(r#"{kept}from "dex"."t" join nft.t"#)
         );
+    }
+
+    #[test]
+    fn a_mark_inside_a_name_or_a_text_begins_nothing() {
+        let relations = Relations::in_catalogs(["hive"].into());
+        for odd in [r#""it's""#, "`it's`", r#""a--b""#, r#""hive.a.b""#, r"E'it\'s'", "$$it's$$"] {
+            let kept = format!("select {odd}, 'hive.a.b' from ");
+            assert_eq!(relations.without_catalogs(&format!("{kept}hive.a.b")), kept + "a.b");
+        }
     }
 }

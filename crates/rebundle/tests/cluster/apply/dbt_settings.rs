@@ -172,3 +172,45 @@ fn a_seed_takes_the_types_of_its_warehouse() {
         );
     }
 }
+
+#[test]
+fn an_unchanged_seed_keeps_its_version_so_that_a_restore_gives_the_earlier_rows() {
+    let cluster = shop();
+    let manifest = with_own_seed(&cluster, &json!({"cap": "uint256"}), "rate,cap\n2,1\n");
+    cluster.write("shop/full/manifest.json", manifest.to_string());
+    for (rate, version) in [(2, 1), (2, 1), (999, 2), (999, 2)] {
+        cluster.write("shop/seeds/own.csv", format!("rate,cap\n{rate},1\n"));
+        apply(&cluster, "late").exits(0);
+        assert_eq!(cluster.json::<Value>("table dex.own")["version"], version);
+    }
+    cluster.ok("restore dex.own");
+    assert_eq!(cluster.ok("query --csv 'select rate from dex.own'").stdout, "rate\n2\n");
+}
+
+#[test]
+fn a_seed_with_a_decimal_comma_is_left_out() {
+    let cluster = shop();
+    for types in [json!({"price": "double"}), json!({})] {
+        let manifest = with_own_seed(&cluster, &types, "price\n\"1800,5\"\n");
+        cluster.write("shop/full/manifest.json", manifest.to_string());
+        apply(&cluster, "late").exits(0).says("cannot hold `1800,5`");
+        cluster.run("table dex.own").exits(2);
+    }
+}
+
+#[test]
+fn an_apostrophe_in_a_columns_name_changes_no_text() {
+    let cluster = shop();
+    let mut manifest = with_own_seed(&cluster, &json!({}), "n\n1\n");
+    manifest["nodes"]["model.shop.odd"] = json!({
+        "resource_type": "model", "original_file_path": "models/odd.sql", "database": "hive",
+        "schema": "dex", "alias": "odd", "config": {},
+        "compiled_code": r#"select block_number, 1 as "it's", 'hive.shop.x' as t from hive.raw.numbers"#,
+    });
+    cluster.write("shop/full/manifest.json", manifest.to_string());
+    apply(&cluster, "odd").exits(0);
+    assert_eq!(
+        cluster.ok("query --csv 'select distinct t from dex.odd'").stdout,
+        "t\nhive.shop.x\n"
+    );
+}

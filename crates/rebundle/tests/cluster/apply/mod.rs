@@ -3,6 +3,7 @@
 mod access;
 mod columns;
 mod dbt;
+mod dbt_contracts;
 mod dbt_settings;
 mod decode;
 mod ends;

@@ -1,10 +1,10 @@
 //! Finds what each model reads and uses, and whether its function is that of its table's recipes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use itertools::Itertools;
-use rebundle_model::api::apply::{ApplyRequest, Model};
+use rebundle_model::api::apply::{ApplyRequest, Model, TypeFamily};
 use rebundle_model::api::runs::FunctionRun;
 use rebundle_model::plan::{Function, Language};
 use rebundle_model::project::{Outline, OutlineQuestion, Standing};
@@ -29,6 +29,7 @@ pub struct Draft {
     pub is_as_before: bool,
     /// The parameters that it or its checks name.
     pub params: BTreeSet<String>,
+    pub contract: BTreeMap<String, TypeFamily>,
 }
 
 impl Submitter {
@@ -107,7 +108,8 @@ impl Submitter {
                     .map(|it| function.with_sql(&it))
             }
         };
-        Ok(Draft { run, sql, inputs: Vec::new(), recipes, is_as_before: false, params })
+        let contract = model.contract.clone();
+        Ok(Draft { run, sql, inputs: Vec::new(), recipes, is_as_before: false, params, contract })
     }
 }
 

@@ -48,6 +48,24 @@ impl Future {
         }
     }
 
+    /// Refuses columns that are not those of the model's contract.
+    pub fn require_contract(&self, draft: &Draft) -> Result<(), Problem> {
+        let Some(TablePin { columns: Columns::Target(all), .. }) = &self.pin else { return Ok(()) };
+        for (name, family) in &draft.contract {
+            let found = match all.iter().find(|it| it.name == *name) {
+                Some(column) if family.has(&column.ty) => continue,
+                Some(column) => format!("`{}`", column.ty),
+                None => "no such column".into(),
+            };
+            let message = format!(
+                "its contract gives `{name}` a type of the kind `{family}`, and its SQL gives {found}"
+            );
+            return Err(Problem::invalid(message)
+                .hint("cast it in the SQL, before any `/` that must keep a fraction, or change the contract"));
+        }
+        Ok(())
+    }
+
     /// Of a table that has its file's rows, in which the file would make these `columns`.
     fn with_order(standing: &Standing, columns: &[Column]) -> (ModelChange, Self) {
         let mut future = Self::of(standing);

@@ -295,7 +295,7 @@ impl Submitter {
             }
             Ok((change, future))
         };
-        let verdict = verdict.await;
+        let verdict = verdict.await.and_then(|it| it.1.require_contract(&draft).map(|()| it));
         (draft, verdict)
     }
 

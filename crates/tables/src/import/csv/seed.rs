@@ -1,7 +1,7 @@
 //! Turns a dbt seed into Parquet, with the types that dbt would load it as.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
@@ -25,6 +25,8 @@ use crate::import::ImportOptions;
 
 /// What dbt takes from around a number.
 const SYMBOLS: &str = "%؋$ƒ៛¥₡₱£€¢﷼₪₩₭₮₦฿₤₫";
+/// An import records a file's folder. With a temporary one's name, each would make a new version.
+const FOLDER: &str = "seeds";
 const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
 /// A seed that is ready to be imported.
@@ -58,7 +60,7 @@ impl Seed {
         options.draft.flags = ImportFlags { replace: true, vouch: true, ..ImportFlags::default() };
         let folder = write(columns)
             .map_err(|it| Problem::invalid(format!("cannot write it as Parquet: {it}")))?;
-        options.location = folder.path().display().to_string();
+        options.location = folder.path().join(FOLDER).display().to_string();
         Ok(Self { options, _folder: folder })
     }
 }
@@ -67,7 +69,9 @@ fn write(columns: Vec<(String, ArrayRef)>) -> anyhow::Result<TempDir> {
     let nullable = columns.into_iter().map(|(name, values)| (name, values, true));
     let (batch, folder) =
         (RecordBatch::try_from_iter_with_nullable(nullable)?, tempfile::tempdir()?);
-    let file = File::create(folder.path().join("seed.parquet"))?;
+    let inner = folder.path().join(FOLDER);
+    fs::create_dir(&inner)?;
+    let file = File::create(inner.join("seed.parquet"))?;
     let mut writer = ArrowWriter::try_new(file, batch.schema(), None)?;
     writer.write(&batch)?;
     writer.close()?;
@@ -118,6 +122,8 @@ fn typed(texts: &StringArray, declared: Option<&str>) -> Result<ArrayRef, String
     };
     let read = |texts: &StringArray| match kind {
         Some(kind) => words(texts, kind == ColumnKind::Int256),
+        // dbt reads a declared column as text, which the database casts.
+        None if declared.is_none() && ty.is_numeric() => convert(&as_numbers(texts)?, &ty),
         None => convert(texts, &ty),
     };
     read(texts).ok_or_else(|| {
@@ -160,10 +166,10 @@ fn integer_type(texts: &StringArray) -> Option<DataType> {
 /// The first of dbt's types that all values have.
 fn inferred(texts: &StringArray) -> DataType {
     let all = |has: &dyn Fn(&str) -> bool| texts.iter().flatten().map(str::trim).all(has);
-    if all(&|it| whole(it).is_some()) {
+    if all(&|it| whole(&bare(it)).is_some()) {
         // As in any CSV, wider ones stay digits, which `to_uint256` reads.
-        integer_type(texts).unwrap_or(DataType::Utf8)
-    } else if all(&|it| number(it).is_some()) {
+        integer_type(&texts.iter().map(|it| it.map(bare)).collect()).unwrap_or(DataType::Utf8)
+    } else if all(&|it| number(&bare(it)).is_some()) {
         DataType::Float64
     } else if all(&|it| date(it).is_some()) {
         DataType::Date32
@@ -249,18 +255,34 @@ fn convert(texts: &StringArray, ty: &DataType) -> Option<ArrayRef> {
     }
 }
 
-/// Without the symbols, separators, leading zeros and exponent that dbt allows.
+/// Without the symbols and separators that dbt drops before it tries a value as a number.
+fn bare(text: &str) -> String {
+    let text = text.trim();
+    let (sign, rest) = text.strip_prefix('-').map_or(("", text), |it| ("-", it));
+    sign.to_owned() + rest.trim_matches(|it| SYMBOLS.contains(it)).replace([',', '_'], "").trim()
+}
+
+/// Each one [`bare`]. None if a comma or an underscore marks no thousands, since `0,99` is not 99.
+fn as_numbers(texts: &StringArray) -> Option<StringArray> {
+    static SOUND: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"^(?:[^\d.,_]*[1-9]\d{0,2}(?:[,_]\d{3})+(?:[^\d,_][^,_]*)?|[^,_]*)$")
+            .expect("it is valid")
+    });
+    let are_sound = texts.iter().flatten().all(|it| SOUND.is_match(it));
+    are_sound.then(|| texts.iter().map(|it| it.map(bare)).collect())
+}
+
+/// Without the leading zeros and the exponent that a database allows.
 fn number(text: &str) -> Option<String> {
     static PARTS: LazyLock<Regex> = LazyLock::new(|| {
         Regex::new(r"(?-u)^\+?0*(\d*)(?:\.(\d*))?([eE][+-]?\d+)?$").expect("it is valid")
     });
     let (sign, rest) = text.strip_prefix('-').map_or(("", text), |it| ("-", it));
-    let bare = rest.trim_matches(|it| SYMBOLS.contains(it)).replace([',', '_'], "");
-    if is_not_finite(&bare) {
-        return Some(format!("{sign}{bare}"));
+    if is_not_finite(rest) {
+        return Some(text.into());
     }
-    let parts = PARTS.captures(bare.trim())?;
-    bare.split(['e', 'E']).next()?.contains(|it: char| it.is_ascii_digit()).then_some(())?;
+    let parts = PARTS.captures(rest)?;
+    rest.split(['e', 'E']).next()?.contains(|it: char| it.is_ascii_digit()).then_some(())?;
     let part =
         |at, or| parts.get(at).map(|it| it.as_str()).filter(|it| !it.is_empty()).unwrap_or(or);
     let plain = format!("{sign}{}.{}{}", part(1, "0"), part(2, "0"), part(3, ""));
@@ -310,6 +332,21 @@ mod tests {
         ] {
             assert_eq!(read(values, None).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn a_comma_is_dropped_only_between_thousands_of_an_inferred_column() {
+        for value in ["1800,5", "0,99", "0,300", "1,2", "1.800,5", "1234,567", "1,5000", "1_2"] {
+            for declared in [None, Some("double"), Some("decimal(10, 2)"), Some("uint256")] {
+                let cause = read(&["1", value], declared).unwrap_err();
+                assert!(cause.contains(&format!("cannot hold `{value}`")), "{cause}");
+            }
+        }
+        for value in ["1,500", "5%", "$5"] {
+            assert!(read(&[value], Some("bigint")).is_err(), "{value}");
+        }
+        assert_eq!(read(&["1,234,567.5", "1_000 €"], None).unwrap(), "Float64: 1234567.5 1000.0");
+        assert_eq!(read(&["1,2", "a,b"], None).unwrap(), "Utf8: 1,2 a,b");
     }
 
     #[test]
