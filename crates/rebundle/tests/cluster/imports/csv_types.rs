@@ -189,3 +189,44 @@ fn an_append_that_is_meant_twice_never_exits_0_without_its_rows() {
     cluster.ok("import k both.csv");
     assert_eq!(cluster.ok("query --csv 'select sum(n) as n from k'").stdout, "n\n24\n");
 }
+
+#[test]
+fn ids_and_decimals_that_add_up_by_chance_make_no_total() {
+    let cluster = start();
+    let import = |text: &str| {
+        cluster.write("k.csv", text);
+        cluster.run("import k k.csv --lookup")
+    };
+    for sound in [
+        "n,name,kind\n1,price,mean\n2,size,max\n3,count,sum\n",
+        "name,chainId\nOne,1\nTen,10\nZero Sum,11\n",
+        "symbol,decimals\nUSDC,6\nGEM,12\nSUM,18\n",
+    ] {
+        import(sound).exits(0);
+        assert_eq!(column(&cluster, "k", "count(*)"), "3");
+        cluster.ok("drop k");
+    }
+    for total in [
+        "symbol,decimals,held\nUSDC,6,5\nGEM,12,7\nSUM,18,12\n",
+        "n,name,paid\n1,a,10\n2,b,5\n3,sum,15\n",
+        "chain,name,n\neth,a,1\neth,b,2\neth,Total,3\n",
+    ] {
+        import(total).exits(2).says("line 4: the row seems to be a total");
+    }
+}
+
+#[test]
+fn a_double_that_is_filled_with_zeros_is_one_among_doubles() {
+    let cluster = start();
+    let first = "id,x\n1,1.5e-7\n2,0.30000000000000004\n3,1.2345e+21\n";
+    cluster.write("k.csv", first);
+    cluster.ok("import earlier k.csv --lookup");
+    cluster.write("k.csv", format!("{first}4,123456789012345680000\n"));
+    for table in ["earlier", "fresh"] {
+        cluster.ok(&format!("import {table} k.csv --lookup"));
+        assert_eq!(types(&cluster, table)[1], "Float64");
+        assert_eq!(column(&cluster, table, "count_if(x = 1.2345678901234568e20)"), "1");
+    }
+    cluster.write("k.csv", format!("{first}4,123456789012345680001\n"));
+    cluster.run("import earlier k.csv").exits(2).says("cannot hold");
+}

@@ -19,6 +19,8 @@ pub struct Numbers {
     are_longs: bool,
     /// A double gives back all the digits of each.
     fit_doubles: bool,
+    /// One is a whole number that ends in zeros where its double has other digits. JavaScript and Go print doubles so.
+    has_padded: bool,
     /// One has an exponent or is not finite, which is how programs write their doubles.
     has_double: bool,
     /// One has zeros that only a decimal's fixed scale explains, as `0E-18` and `0.10000000` do.
@@ -35,6 +37,7 @@ impl Numbers {
                 scale: 0,
                 are_longs: false,
                 fit_doubles: true,
+                has_padded: false,
                 has_double: true,
                 has_decimal: false,
                 has_finite: false,
@@ -48,6 +51,7 @@ impl Numbers {
             scale: fraction.len(),
             are_longs: text.parse::<i64>().is_ok(),
             fit_doubles: number.fits_a_double(),
+            has_padded: number.is_padded(),
             has_double: number.exponent.is_some(),
             has_decimal: fraction.len() > PLAIN_SCALE
                 && fraction.ends_with('0')
@@ -63,6 +67,7 @@ impl Numbers {
             scale: self.scale.max(other.scale),
             are_longs: self.are_longs && other.are_longs,
             fit_doubles: self.fit_doubles && other.fit_doubles,
+            has_padded: self.has_padded || other.has_padded,
             has_double: self.has_double || other.has_double,
             has_decimal: self.has_decimal || other.has_decimal,
             has_finite: self.has_finite || other.has_finite,
@@ -75,8 +80,10 @@ impl Numbers {
         let is_too_wide = self.whole_digits + self.scale > MAX_WIDE_DIGITS;
         // Functions read 256-bit integers from their digits.
         let are_words = self.scale == 0 && !self.has_double && self.whole_digits > MAX_DIGITS;
+        // Among nothing but whole numbers, such zeros may be an amount's own.
+        let are_exact = self.has_decimal || self.has_padded && self.scale == 0;
         let are_decimals =
-            self.has_decimal && self.are_finite && self.whole_digits + self.scale <= MAX_DIGITS;
+            are_exact && self.are_finite && self.whole_digits + self.scale <= MAX_DIGITS;
         if self.are_longs {
             DataType::Int64
         } else if are_words || !self.has_finite {
@@ -158,13 +165,19 @@ impl<'a> Number<'a> {
             || self.is_held_by(self.text.parse().expect("it is a number"))
     }
 
-    /// Whether this float gives back its digits. The zeros that end a whole number are among those.
+    fn is_padded(&self) -> bool {
+        let double = || self.whole.parse::<f64>().expect("it is digits");
+        self.exponent.is_none()
+            && self.fraction.is_empty()
+            && self.whole.len() > DOUBLE_DIGITS
+            && self.whole.ends_with('0')
+            && format!("{:.0}", double()) != self.whole
+    }
+
+    /// Whether this float gives back its digits, but for the zeros around them.
     pub fn is_held_by(&self, float: f64) -> bool {
         let digits = [self.whole, self.fraction].concat();
-        let digits = match (self.exponent, self.fraction) {
-            (None, "") => &digits,
-            _ => digits.trim_matches('0'),
-        };
+        let digits = digits.trim_matches('0');
         let shown = format!("{:.*e}", digits.len().saturating_sub(1), float.abs());
         shown.replace('.', "").starts_with(digits)
     }

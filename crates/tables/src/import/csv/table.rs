@@ -150,7 +150,7 @@ impl<'a> Table<'a> {
                 Some(all.len() - 1)
             });
         }
-        let (mut totals, chosen) = (Totals::default(), self.chosen(chosen));
+        let (mut totals, chosen) = (Totals::new(self.columns()), self.chosen(chosen));
         for row in self.sheet.rows() {
             let mut row = row.map_err(|it| self.refuse(it))?;
             self.respell(&chosen, &mut row)?;

@@ -19,6 +19,8 @@ const TOLERANCE: f64 = 1e-9;
 
 #[derive(Default)]
 pub struct Totals {
+    /// The places of the columns that nobody adds up, such as IDs. Their small numbers often do so by chance.
+    codes: Vec<usize>,
     /// Of each column.
     sums: Vec<Sum>,
     /// The same since the last row with a label, which may have been a subtotal of one row.
@@ -37,9 +39,27 @@ struct Sum {
     rounding: f64,
     /// Those that are not zero.
     terms: usize,
+    last: f64,
+}
+
+impl Sum {
+    /// Whether its terms are 1 and 2, so that a 3 may just count on.
+    fn is_counted_on(&self) -> bool {
+        (self.terms, self.last, self.value) == (2, 2.0, 3.0)
+    }
 }
 
 impl Totals {
+    /// Takes each column's place and name.
+    pub fn new<'a>(columns: impl Iterator<Item = (usize, &'a str)>) -> Self {
+        static CODE: LazyLock<Regex> = LazyLock::new(|| {
+            Regex::new(r"(?:^|[ _])(?i:id|index|rank|decimals?)$|[a-z](?:Id|ID|Index|Decimals?)$")
+                .expect("it is valid")
+        });
+        let codes = columns.filter(|(_, name)| CODE.is_match(name)).map(|(at, _)| at).collect();
+        Self { codes, ..Self::default() }
+    }
+
     /// Refuses a total of the rows so far. A label alone could be a token's name, so a number must add up too.
     pub fn add(&mut self, at: usize, row: &Record) -> Result<(), Flaw> {
         self.sums.resize(row.len(), Sum::default());
@@ -57,19 +77,30 @@ impl Totals {
         let stands_out = !has_text && self.with_text > 0 && self.without_text == 0;
         self.unlabelled = (stands_out && self.sums.iter().zip(row).any(is_total)).then_some(at);
         *(if has_text { &mut self.with_text } else { &mut self.without_text }) += 1;
-        if !is_labelled(row) {
-            for (sum, field) in zip(&mut self.sums, row).chain(zip(&mut self.subtotals, row)) {
-                let Some((value, rounding)) = number(field) else { continue };
+        let Some(label) = label_in(row) else {
+            self.add_terms(row);
+            return Ok(());
+        };
+        for sums in [&self.sums, &self.subtotals] {
+            let is_row_number = |place: usize| place < label && sums[place].is_counted_on();
+            if zip(sums, row).enumerate().any(|(place, it)| adds_up(it) && !is_row_number(place)) {
+                return Err(refusal(at));
+            }
+        }
+        self.subtotals.clear();
+        Ok(())
+    }
+
+    fn add_terms(&mut self, row: &Record) {
+        for (place, field) in row.iter().enumerate().filter(|it| !self.codes.contains(&it.0)) {
+            let Some((value, rounding)) = number(field) else { continue };
+            for sum in [&mut self.sums[place], &mut self.subtotals[place]] {
                 sum.value += value;
                 sum.rounding += rounding;
                 sum.terms += 1;
+                sum.last = value;
             }
-        } else if zip(&self.sums, row).chain(zip(&self.subtotals, row)).any(adds_up) {
-            return Err(refusal(at));
-        } else {
-            self.subtotals.clear();
         }
-        Ok(())
     }
 
     /// Refuses a last row that is a total without a label.
@@ -86,13 +117,13 @@ fn refusal(at: usize) -> Flaw {
     }
 }
 
-/// In any field, and also as its last word, as in a spreadsheet's `eth Total`.
-fn is_labelled(row: &Record) -> bool {
+/// The place of the first field that is a label, or ends in one, as a spreadsheet's `eth Total` does.
+fn label_in(row: &Record) -> Option<usize> {
     static ALL: LazyLock<Regex> = LazyLock::new(|| {
         let cased = CASED_LABELS.join("|");
         Regex::new(&format!("(?:^| )(?:(?i:{LABELS})|{cased})[ :]*$")).expect("it is valid")
     });
-    row.iter().flatten().any(|it| ALL.is_match(it))
+    row.iter().position(|it| it.as_ref().is_some_and(|it| ALL.is_match(it)))
 }
 
 /// With the most by which it may have been rounded. An integer is taken to be exact.
