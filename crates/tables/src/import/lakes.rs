@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
+use anyhow::Context;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use itertools::{Itertools, iproduct};
@@ -116,7 +117,7 @@ async fn judge(
     is_appended_to: bool,
 ) -> Result<(), Problem> {
     let Ok(log) = Path::parse(format!("{folder}/{}", format.log())) else { return Ok(()) };
-    let mut entries = store.list(Some(&log)).boxed();
+    let (mut entries, mut lineage) = (store.list(Some(&log)).boxed(), Lineage::default());
     loop {
         let entry = match entries.try_next().await.map_err(store_problem) {
             Ok(Some(entry)) if format != Format::Iceberg || is_icebergs(store, &entry).await? => {
@@ -127,7 +128,7 @@ async fn judge(
             Err(problem) if problem.kind != rebundle_model::ProblemKind::Invalid => {
                 return Err(problem);
             }
-            Ok(None) | Err(_) => return Ok(()),
+            Ok(None) | Err(_) => break,
         };
         let table =
             format!("these files belong to {} table, as {} shows", format.name(), entry.location);
@@ -139,11 +140,18 @@ async fn judge(
                 format.way_in()
             )));
         }
-        if has_removed(store, &entry, format).await.map_err(store_problem)? {
+        if has_removed(store, &entry, format, &mut lineage).await.map_err(store_problem)? {
             return Err(Problem::invalid(format!("{table}, and it has replaced or deleted rows"))
                 .hint(format.way_in()));
         }
     }
+    lineage.with_another_branch().map_or(Ok(()), |metadata| {
+        Err(Problem::invalid(format!(
+            "these files belong to an Iceberg table that may have replaced or deleted rows: nothing shows that the \
+             current snapshot of {metadata} descends from all the others"
+        ))
+        .hint(format.way_in()))
+    })
 }
 
 /// Solidity's compiler, among others, also names its files so.
@@ -166,11 +174,12 @@ async fn is_icebergs(store: &dyn ObjectStore, entry: &ObjectMeta) -> Result<bool
     }
 }
 
-/// Whether this entry of a table's log shows that it was not only appended to.
+/// Whether this entry of a table's log shows that it was not only appended to. Adds Iceberg's to the `lineage`.
 async fn has_removed(
     store: &dyn ObjectStore,
     entry: &ObjectMeta,
     format: Format,
+    lineage: &mut Lineage,
 ) -> object_store::Result<bool> {
     let name = entry.location.as_ref();
     let content = async || store.get(&entry.location).await?.bytes().await;
@@ -186,7 +195,7 @@ async fn has_removed(
         Format::Iceberg => {
             let text = content().await?;
             says(r#""(deleted-data-files|total-delete-files)"\s*:\s*"[1-9]"#, &text)
-                || has_other_branches(&text).unwrap_or(true)
+                || lineage.add(&entry.location, &text).is_err()
         }
     })
 }
@@ -203,16 +212,46 @@ fn has_tombstones(checkpoint: Bytes) -> anyhow::Result<bool> {
     Ok(false)
 }
 
-/// Whether an Iceberg table has a snapshot that its current one does not descend from, as after a rollback.
-fn has_other_branches(metadata: &[u8]) -> anyhow::Result<bool> {
-    let metadata: serde_json::Value = serde_json::from_slice(metadata)?;
-    let snapshots = metadata["snapshots"].as_array().into_iter().flatten();
-    let mut parents: BTreeMap<_, _> = snapshots
-        .map(|it| (it["snapshot-id"].as_i64(), it["parent-snapshot-id"].as_i64()))
-        .collect();
-    let mut next = metadata["current-snapshot-id"].as_i64();
-    while let Some(parent) = parents.remove(&next) {
-        next = parent;
+/// What an Iceberg table's snapshots descend from. Only an earlier metadata file knows that of one that has expired.
+#[derive(Default)]
+struct Lineage {
+    parents: BTreeMap<i64, i64>,
+    unexplained: Vec<Unexplained>,
+}
+
+/// A metadata file with snapshots that it does not itself show its current one to descend from.
+struct Unexplained {
+    metadata: Path,
+    current: Option<i64>,
+    others: BTreeSet<i64>,
+}
+
+impl Lineage {
+    fn add(&mut self, location: &Path, metadata: &[u8]) -> anyhow::Result<()> {
+        let metadata: serde_json::Value = serde_json::from_slice(metadata)?;
+        let mut others = BTreeSet::new();
+        for snapshot in metadata["snapshots"].as_array().into_iter().flatten() {
+            let id = snapshot["snapshot-id"].as_i64().context("a snapshot has no ID")?;
+            self.parents.extend(snapshot["parent-snapshot-id"].as_i64().map(|it| (id, it)));
+            others.insert(id);
+        }
+        let current = metadata["current-snapshot-id"].as_i64();
+        let others = &others - &self.ancestors(current);
+        if !others.is_empty() {
+            self.unexplained.push(Unexplained { metadata: location.clone(), current, others });
+        }
+        Ok(())
     }
-    Ok(!parents.is_empty())
+
+    /// With the `snapshot` itself.
+    fn ancestors(&self, snapshot: Option<i64>) -> BTreeSet<i64> {
+        let all = successors(snapshot, |it| self.parents.get(it).copied());
+        all.take(self.parents.len() + 1).collect()
+    }
+
+    /// A metadata file with a snapshot that its current one may not descend from, as after a rollback.
+    fn with_another_branch(&self) -> Option<&Path> {
+        let is_open = |it: &&Unexplained| !it.others.is_subset(&self.ancestors(it.current));
+        self.unexplained.iter().find(is_open).map(|it| &it.metadata)
+    }
 }

@@ -3,6 +3,7 @@
 use std::fs;
 
 use rebundle_testkit::Cluster;
+use serde_json::json;
 
 use super::coverage::write;
 use super::source_versions::both_ways;
@@ -76,6 +77,35 @@ fn a_checkpoint_or_a_rollback_shows_that_a_table_was_not_only_appended_to() {
         let metadata = format!(r#"{{"current-snapshot-id": {current}, "snapshots": {snapshots}}}"#);
         write_log(&cluster, "iceberg/metadata/v1.metadata.json", &metadata);
         import("iceberg").exits(code);
+    }
+}
+
+#[test]
+fn earlier_metadata_shows_what_an_expired_snapshot_descended_from() {
+    let cluster = Cluster::start("--workers 1 --slots 1");
+    write(&cluster, "iceberg/data/a", 0..1000);
+    let import = || cluster.run("import t iceberg --only '*.parquet'");
+    // Each snapshot with its parent. The last is current.
+    let write_metadata = |version: u8, all: &[(u8, Option<u8>)]| {
+        let snapshots =
+            all.iter().map(|(id, parent)| json!({"snapshot-id": id, "parent-snapshot-id": parent}));
+        let current = all.last().unwrap().0;
+        let metadata =
+            json!({"current-snapshot-id": current, "snapshots": Vec::from_iter(snapshots)});
+        write_log(
+            &cluster,
+            &format!("iceberg/metadata/v{version}.metadata.json"),
+            &metadata.to_string(),
+        );
+    };
+    // Java keeps an expired parent's ID, and pyiceberg does not.
+    for parent in [Some(8), None] {
+        write_metadata(10, &[(7, None), (9, parent)]);
+        write_metadata(9, &[(7, None), (8, Some(7)), (9, Some(8))]);
+        import().exits(0);
+        // The table was replaced by 8.
+        write_metadata(9, &[(8, None), (9, Some(8))]);
+        import().exits(2).says("nothing shows");
     }
 }
 
