@@ -8,9 +8,14 @@ A writer that infers types makes such a column text or a double. When other file
 | Have the scan skip such a column by its footer | A wrong count would then lose values without a word. The scan already casts only nulls to any type, and fails on a value |
 | **Drop the guessed type only where it clashes** | Chosen. Nothing that was accepted changes |
 
+## An append that brings the first values
+
+A fee may appear only after a fork. Three places merge or compare an append's columns: the draft, the catalog and the check of the listing. A first attempt changed only the draft, and was still refused.
+Now all three take the new type where it clashes, by `guessed_types::overruled`. The draft and the check first read the earlier files' footers, which must count only nulls. The catalog reads no files, and relies on that check.
+Only an append that would be refused pays for those footers.
+
+Text of only nulls also gives way to bytes. The tests are in `imports::null_columns`.
+
 ## Still refused
 
-- **An append that brings the first values,** as when a fee appears after a fork. A draft that read the earlier files' footers, and dropped their type if all counted only nulls, was
-  built and taken out again: the import was still refused with the same message, since `sources/src/listed.rs` merges the columns once more for the catalog. That merge needs the same proof.
-- **Text beside bytes.** Text says that other files' bytes are text too, so it is not counted as a clash. It should be, where the bytes have values.
-- **A nested column.** Its count of nulls includes its empty lists, so it proves nothing.
+A nested column. Its count of nulls includes its empty lists, so it proves nothing.

@@ -15,6 +15,7 @@ pub mod draft;
 pub mod earlier_rows;
 pub mod examine;
 pub mod file_hashes;
+mod guessed_types;
 mod identity;
 pub mod kept_rows;
 pub mod known;

@@ -21,7 +21,8 @@ use crate::steps::{concurrently, scanning};
 use crate::stores::{Buckets, footer, inputs, store_problem};
 use crate::vouching::{self, Witness};
 use crate::{
-    File, Survey, Version, blocks, columns, counting, coverage, datasets, known, lookups, names,
+    File, Survey, Version, blocks, columns, counting, coverage, datasets, guessed_types, known,
+    lookups, names,
 };
 
 /// The version that appending makes. A file that is listed again is there once.
@@ -52,6 +53,8 @@ pub fn with_previous(mut import: Import, previous: &Import) -> Result<Import, Pr
             }
         }
     }
+    // `check_listing` refuses that unless the earlier files have only nulls there.
+    let earlier = guessed_types::overruled(&earlier, &import.columns);
     import.columns = columns::merge(&earlier, &import.columns)?;
     let coverage = previous.listing.coverage().union(&import.listing.coverage());
     let vouching = Some(claimed(&import.listing));
@@ -126,8 +129,15 @@ pub async fn check_listing(
     blocks::check_column(&declared, block_column)?;
     // What holds every value of the old columns holds every value of the old files.
     let holds = |schema: &SchemaRef| columns::hold(&declared, schema);
+    let before = match previous {
+        Some(previous) if flags.append => {
+            let files = || inputs(access, previous.listing.files.clone());
+            guessed_types::overruled_if_null(&previous.columns, columns, files).await?
+        }
+        _ => previous.map(|it| it.columns.clone()).unwrap_or_default(),
+    };
     let checked = previous.filter(|previous| {
-        let before = columns::schema(&previous.columns);
+        let before = columns::schema(&before);
         previous.block_column == *block_column
             && before.is_ok_and(|before| holds(&before))
             && (flags.append || reversed(&previous.columns) == reversed(columns))

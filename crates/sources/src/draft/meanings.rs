@@ -14,10 +14,9 @@ use rebundle_model::table::NO_BLOCK_COLUMN;
 use rebundle_model::table::{Projection, SourceFile};
 use rebundle_model::{Problem, ProblemKind};
 
-use super::guessed_types;
 use crate::columns::{self, as_declared, fields_as_declared, find, merge};
 use crate::stores::{Buckets, inputs, read_problem};
-use crate::{File, outline, with_bytes};
+use crate::{File, guessed_types, outline, with_bytes};
 
 /// The columns of the `new` files and the `kept` ones. Each means what the options say, or else
 /// what it did in the `previous` version, or else what its values show.
@@ -118,7 +117,9 @@ pub async fn columns(
             None => {}
         }
     }
-    let mut merged = merge(earlier, &added)?;
+    let files = || Ok(kept.iter().map(|it| it.input.clone()).collect());
+    let earlier = guessed_types::overruled_if_null(earlier, &added, files).await?;
+    let mut merged = merge(&earlier, &added)?;
     let block_column = options.block_column.as_ref().or(previous.map(|it| &it.block_column));
     if block_column.is_some_and(|it| it == NO_BLOCK_COLUMN) {
         // No run could return a column without a type.

@@ -4,7 +4,6 @@
 
 mod append;
 mod decimals;
-mod guessed_types;
 mod inspect;
 mod meanings;
 mod pruned;

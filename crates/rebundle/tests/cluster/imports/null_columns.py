@@ -27,12 +27,10 @@ def write(folder: str, block: int, columns: dict[str, object]) -> None:
 
 
 values: dict[str, object] = {name: [value] for name, value in VALUES.items()}
-for block, guess in enumerate(GUESSES.values()):
+for block, (kind, guess) in enumerate(GUESSES.items()):
     nulls: dict[str, object] = {name: pa.nulls(1, guess) for name in VALUES}
-    if guess == pa.string():
-        # Text says that the bytes of other files are text, and so does not give way to them.
-        del nulls["data"]
     write("all", block, nulls)
+    write(kind, block, nulls)
     write("late", 5 + block, nulls)
 write("all", 4, values)
 write("values", 4, values)

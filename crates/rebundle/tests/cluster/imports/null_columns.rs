@@ -61,6 +61,27 @@ fn appended_nulls_take_the_type_of_the_source() {
 }
 
 #[test]
+fn an_append_may_bring_the_first_values() {
+    let cluster = with_files();
+    for guess in ["text", "double", "int", "bytes"] {
+        for location in both_ways(&cluster, "values") {
+            cluster.ok(&format!("import t {guess}"));
+            cluster.ok(&format!("import t {location} --append"));
+            has_one_row_of_values(&cluster, 2);
+            cluster.ok("drop t");
+        }
+    }
+}
+
+#[test]
+fn a_value_in_any_earlier_file_keeps_its_type() {
+    let cluster = with_files();
+    cluster.ok("import t words");
+    cluster.ok("import t late --only 5.parquet --append");
+    cluster.run("import t values --append").exits(2).says("`fee` is string");
+}
+
+#[test]
 fn a_type_with_values_does_not_give_way() {
     let cluster = with_files();
     cluster.ok("import t words");
