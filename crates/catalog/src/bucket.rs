@@ -7,7 +7,6 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use http::{HeaderValue, Method};
 use object_store::aws::AmazonS3;
-use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::signer::{SignedUrlOptions, Signer};
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore};
@@ -56,21 +55,7 @@ impl Bucket {
 
     /// The objects whose keys start with `prefix`, which need not end at a `/`.
     pub fn list(&self, prefix: String) -> BoxStream<'static, Result<ObjectMeta>> {
-        let (store, first) = (self.store.clone(), Some(PaginatedListOptions::default()));
-        let pages = stream::try_unfold(first, move |page| {
-            let (store, prefix) = (store.clone(), prefix.clone());
-            async move {
-                let Some(page) = page else { return Result::Ok(None) };
-                let listed = store.list_paginated(Some(&prefix), page).await.map_err(failed)?;
-                let after =
-                    |it| PaginatedListOptions { page_token: Some(it), ..Default::default() };
-                Ok(Some((
-                    stream::iter(listed.result.objects).map(Ok),
-                    listed.page_token.map(after),
-                )))
-            }
-        });
-        pages.try_flatten().boxed()
+        rebundle_s3::list_starting_with(self.store.clone(), prefix).map_err(failed).boxed()
     }
 
     pub async fn delete(&self, paths: Vec<Path>) -> Result<()> {

@@ -51,7 +51,7 @@ pub use self::error::{
     ErrorKind, Missing, Refusal, cause, cause_of_answer, cause_of_silence, says_expired, says_full,
 };
 pub use self::etags::{hash_in_etag, matches_etag};
-pub use self::list::list;
+pub use self::list::{list, list_starting_with};
 pub use self::missing::{WITNESS, get, is_listed};
 pub use self::place::Place;
 pub use self::presigned::{Answer, Presigned};

@@ -6,8 +6,10 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use object_store::aws::AmazonS3;
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, Result};
 use tokio::time::Instant;
@@ -18,19 +20,46 @@ use crate::stall::{LEAST_PATIENCE, listen_for};
 /// A later page is waited for this many times as long as the first took.
 const TIMES_THE_FIRST: u32 = 2;
 
+type Objects<'a> = BoxStream<'a, Result<ObjectMeta>>;
+
 /// As [`ObjectStore::list`].
-pub fn list<'a>(store: &'a dyn ObjectStore, prefix: &'a Path) -> BoxStream<'a, Result<ObjectMeta>> {
-    let (objects, began) = (store.list(Some(prefix)), Instant::now());
+pub fn list<'a>(store: &'a dyn ObjectStore, prefix: &'a Path) -> Objects<'a> {
+    resuming(move |after| match after {
+        None => store.list(Some(prefix)),
+        Some(after) => store.list_with_offset(Some(prefix), after),
+    })
+}
+
+/// The objects whose keys start with `prefix`, which need not end at a `/`.
+pub fn list_starting_with(store: AmazonS3, prefix: String) -> Objects<'static> {
+    resuming(move |after| {
+        let first = PaginatedListOptions { offset: after.map(Path::to_string), ..<_>::default() };
+        let read =
+            async |(store, prefix, page): (AmazonS3, String, Option<PaginatedListOptions>)| {
+                let Some(page) = page else { return Result::<_>::Ok(None) };
+                let listed = store.list_paginated(Some(&prefix), page.clone()).await?;
+                let next = |it| PaginatedListOptions { page_token: Some(it), ..page };
+                let objects = stream::iter(listed.result.objects).map(Ok);
+                Ok(Some((objects, (store, prefix, listed.page_token.map(next)))))
+            };
+        stream::try_unfold((store.clone(), prefix.clone(), Some(first)), read).try_flatten().boxed()
+    })
+}
+
+/// `begin` lists from the start, or after a key.
+fn resuming<'a>(begin: impl Fn(Option<&Path>) -> Objects<'static> + Send + 'a) -> Objects<'a> {
+    let (objects, began) = (begin(None), Instant::now());
     let (patience, after, empty) = Default::default();
-    let listing = Listing { store, prefix, objects, began, patience, after, empty };
+    let listing = Listing { begin: Box::new(begin), objects, began, patience, after, empty };
     stream::try_unfold(listing, async |mut it| Ok(it.next().await?.map(|found| (found, it))))
         .boxed()
 }
 
+type Begin<'a> = Box<dyn Fn(Option<&Path>) -> Objects<'static> + Send + 'a>;
+
 struct Listing<'a> {
-    store: &'a dyn ObjectStore,
-    prefix: &'a Path,
-    objects: BoxStream<'static, Result<ObjectMeta>>,
+    begin: Begin<'a>,
+    objects: Objects<'static>,
     began: Instant,
     /// None until `objects` has moved `after`, since to begin again would gain nothing.
     patience: Option<Duration>,
@@ -66,7 +95,7 @@ impl Listing<'_> {
                 Some(Ok(None)) => return Ok(None),
                 Some(Err(error)) if !may_pass(&error) => return Err(error),
                 Some(Err(_)) | None => {
-                    self.objects = self.store.list_with_offset(Some(self.prefix), &self.after);
+                    self.objects = (self.begin)(Some(&self.after));
                     (self.began, self.patience) = (Instant::now(), None);
                 }
             }
@@ -78,8 +107,7 @@ impl Listing<'_> {
 mod tests {
     use std::collections::HashMap;
 
-    use futures::TryStreamExt;
-    use itertools::Itertools;
+    use itertools::{Itertools, iproduct};
     use object_store::client::{HttpRequest, HttpResponse};
     use tokio::time::sleep;
 
@@ -113,10 +141,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn each_key_is_listed_once_though_later_pages_never_come() {
-        for seconds in [0, 3600] {
+        for (seconds, is_folder) in iproduct!([0, 3600], [true, false]) {
             let store = mock::client(move |request| answer(request, Duration::from_secs(seconds)));
             let (prefix, began) = (Path::from("t"), Instant::now());
-            let found = list(&store, &prefix).map_ok(|it| (it.location.to_string(), it.size));
+            let listing = match is_folder {
+                true => list(&store, &prefix),
+                false => list_starting_with(store.clone(), "t".into()),
+            };
+            let found = listing.map_ok(|it| (it.location.to_string(), it.size));
             let expected =
                 KEYS.map(|it| (it.trim_end_matches('/').to_owned(), u64::from(!it.ends_with('/'))));
             assert_eq!(found.try_collect::<Vec<_>>().await.unwrap(), expected);

@@ -38,7 +38,7 @@ impl Log {
         if folder.bucket.is_none() && !std::path::Path::new(&folder.to_string()).is_dir() {
             return Ok(None);
         }
-        let listed = folder.store.list(Some(&folder.path)).try_collect::<Vec<_>>().await;
+        let listed = rebundle_s3::list(&*folder.store, &folder.path).try_collect::<Vec<_>>().await;
         let listed = match listed.map_err(store_problem) {
             Ok(listed) => listed,
             Err(outage) if outage.kind == rebundle_model::ProblemKind::Unavailable => {
