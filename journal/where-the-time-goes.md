@@ -180,7 +180,7 @@ Twelve choked reruns of 4,000 tiny bundles took 20.9 to 22.1 s against 21.4 to 2
 | The run with the bug, without faults | 155 s | | It read 1,617 GB, at the store's pace |
 
 **Wrong guess:** that the import would take 130 to 170 s. Workers read 2,683 GB, or 1.22 times the files, with 28,400 CPU seconds, and half of their cores idled. For two minutes they read 10 to 12 GB/s, with eight inspections each.
-Then it was 7 to 8 GB/s, with two to six. So more inspections at once are the next thing to try, and then the serial end of each import. Neither was traced.
+Then it was 7 to 8 GB/s, with two to six. [Requests waited for their slowest batches](bugs/large-import-leaves-workers-idle.md). The serial end of each import was not traced.
 
 ### When both leaders fail
 

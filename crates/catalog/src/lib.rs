@@ -59,7 +59,7 @@ use crate::stored::Confirmed;
 /// Imports whose files are being checked, and one user's share.
 const IMPORTS_AT_ONCE: (u32, u32) = (8, 3);
 /// Likewise, the requests that have files examined ahead of those.
-const EXAMINATIONS_AT_ONCE: (u32, u32) = (96, 32);
+const EXAMINATIONS_AT_ONCE: (u32, u32) = (192, 128);
 /// Users' commands that have gone to the core. Commits queue behind them.
 const COMMANDS_AT_ONCE: (u32, u32) = (256, 64);
 

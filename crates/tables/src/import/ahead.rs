@@ -20,9 +20,11 @@ use super::upload::{MAX_UPLOAD_BYTES, Uploads};
 use super::{Destination, Place};
 use crate::steps::{Progress, concurrently};
 
-const REQUESTS_AT_ONCE: usize = 32;
-/// In one request. Larger imports take more, to keep a large cluster busy.
-const MAX_BATCHES: usize = 32;
+/// A request lasts as long as its slowest batch, so on a large cluster most have only that one left.
+const REQUESTS_AT_ONCE: usize = 128;
+/// An import has no more requests than this until each has the most batches. Each leaves an object to fetch.
+const FEW_REQUESTS: usize = 64;
+const MAX_BATCHES: usize = 16;
 /// Local files that are being hashed or uploaded, in batches. More than one hides the pause between them.
 const UPLOADS_AT_ONCE: usize = 3;
 /// Small, so that workers begin soon and end soon after the last upload.
@@ -52,14 +54,21 @@ pub async fn examine(
             anyhow::Ok(())
         }
     };
-    stream::iter(requests(due)).map(ask).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
+    in_requests(due, ask).await
+}
+
+async fn in_requests<F: Future<Output = anyhow::Result<()>>>(
+    files: Vec<StoredFile>,
+    ask: impl Fn(Vec<StoredFile>) -> F,
+) -> anyhow::Result<()> {
+    stream::iter(requests(files)).map(ask).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
 }
 
 /// Large files go first, and together. They take longest, and a request lasts as long as its slowest file.
 fn requests(mut files: Vec<StoredFile>) -> Vec<Vec<StoredFile>> {
     files.sort_by_key(|it| Reverse(it.bytes.max(EXAMINED_AT_ONCE.1)));
     let all = batches(files, EXAMINED_AT_ONCE, |it| it.bytes);
-    let each = (all.len() / (2 * REQUESTS_AT_ONCE)).clamp(1, MAX_BATCHES);
+    let each = (all.len() / FEW_REQUESTS).clamp(1, MAX_BATCHES);
     all.chunks(each).map(<[_]>::concat).collect()
 }
 
@@ -178,17 +187,51 @@ impl<D: Destination> Examiner for &Ahead<'_, D> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use futures::FutureExt;
+    use futures::future::join_all;
+    use tokio::sync::Semaphore;
+    use tokio::time::{Instant, sleep};
+
     use super::*;
 
     #[test]
-    fn the_hot_bundles_of_a_long_history_take_only_the_first_two_requests() {
+    fn the_hot_bundles_of_a_long_history_take_only_the_first_four_requests() {
         let file = |at: u64| {
             let bytes = if at.is_multiple_of(657) { 2 << 30 } else { 25 << 20 };
             StoredFile { key: at.to_string(), bytes, etag: String::new(), projection: None }
         };
         let all = requests((0..42_000).map(file).collect());
         let hot = all.iter().map(|it| it.iter().filter(|it| it.bytes > 1 << 30).count());
-        assert_eq!(Vec::from_iter(hot.take(3)), [32, 32, 0]);
+        assert_eq!(Vec::from_iter(hot.take(5)), [16, 16, 16, 16, 0]);
         assert_eq!(all.concat().len(), 42_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_batches_leave_no_place_of_a_large_cluster_idle() {
+        const PLACES: u64 = 400;
+        let (places, bytes) = (&Semaphore::new(PLACES as usize), EXAMINED_AT_ONCE.1);
+        let file = |at: u64| StoredFile {
+            key: at.to_string(),
+            bytes,
+            etag: String::new(),
+            projection: None,
+        };
+        let files = Vec::from_iter((0..17_000).map(file));
+        let seconds = |it: &StoredFile| match it.key.parse::<u64>().unwrap() % 20 {
+            0 => 10,
+            _ => 1,
+        };
+        let least = files.iter().map(seconds).sum::<u64>() / PLACES;
+        let examine = |file: StoredFile| async move {
+            let _place = places.acquire().await;
+            sleep(Duration::from_secs(seconds(&file))).await;
+        };
+        let began = Instant::now();
+        let ask = |files: Vec<_>| join_all(files.into_iter().map(examine)).map(|_| Ok(()));
+        in_requests(files, ask).await.unwrap();
+        let took = began.elapsed().as_secs();
+        assert!(took < least * 3 / 2, "{took} s against {least}");
     }
 }
