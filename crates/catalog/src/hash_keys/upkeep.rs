@@ -74,11 +74,16 @@ impl Upkeep {
 
 pub async fn keep_current(shared: Shared) {
     let upkeep = &shared.hash_checks.upkeep;
+    let (mut read_at, mut imports) = (None, HashMap::new());
     loop {
         sleep(LOOK_EVERY).await;
-        let Ok(mut tables) = stored::read(&shared.state, read::tables).await else { continue };
-        tables.retain(|it| matches!(it.kind, TableKind::Imported(_)) && !it.pin().is_lookup());
-        let imports = HashMap::from_iter(tables.into_iter().map(|it| (it.id, it)));
+        let Ok(revision) = stored::read(&shared.state, read::revision).await else { continue };
+        if read_at != Some(revision) {
+            let Ok(mut tables) = stored::read(&shared.state, read::tables).await else { continue };
+            tables.retain(|it| matches!(it.kind, TableKind::Imported(_)) && !it.pin().is_lookup());
+            imports = tables.into_iter().map(|it| (it.id, it)).collect();
+            read_at = Some(revision);
+        }
         for (columns, Kept { versions: seen, .. }) in upkeep.due(&imports) {
             let pins = Vec::from_iter(columns.iter().map(|it| imports[&it.table].pin()));
             let began = Instant::now();
