@@ -101,6 +101,9 @@ pub enum FromSlot {
         /// worker kills a slot in which it stands still for the run's task timeout.
         pulse: u64,
     },
+    /// Sent as often while the function of a revoked task has yet to return. A slot ends the attempt at
+    /// once, but cannot interrupt a call.
+    InAbandonedCall,
 }
 
 pub const INSPECTION_PULSE: Duration = Duration::from_secs(1);

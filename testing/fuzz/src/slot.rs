@@ -307,7 +307,7 @@ impl Slot {
     fn next(&mut self) -> Result<FromSlot> {
         loop {
             match serde_json::from_str(&self.output.next().context("the slot has ended")??)? {
-                FromSlot::Progress { .. } => {}
+                FromSlot::Progress { .. } | FromSlot::InAbandonedCall => {}
                 message => return Ok(message),
             }
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rebundle_model::plan::Language;
-use rebundle_model::slot_link::ToSlot;
+use rebundle_model::slot_link::{FromSlot, ToSlot};
 use rebundle_model::{RunId, TaskId};
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -119,6 +119,9 @@ impl Board {
             latest.iter().for_each(|lease| lease.note_delays());
             if let Some(lease) = latest.filter(|_| throttled > before) {
                 lease.note_throttled();
+            }
+            if board.held().iter().any(|lease| lease.is_abandoned()) {
+                board.outbox.send(&FromSlot::InAbandonedCall);
             }
             let has_python = !board.python_runs.lock().is_empty();
             freed.adjust(has_python);

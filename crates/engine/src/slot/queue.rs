@@ -42,8 +42,8 @@ pub enum Request {
 /// A task that waits for its turn.
 enum Ready {
     Prepared(Box<Prepared>),
-    Replay(Arc<LeasedTask>, Arc<RunPlan>),
-    Stage(Arc<LeasedTask>, LoadedStage),
+    Replay(Arc<RunPlan>),
+    Stage(LoadedStage),
 }
 
 pub async fn work(
@@ -94,22 +94,19 @@ pub async fn work(
                 Request::Forget(run) => drop(runs.0.remove(&run)),
                 Request::Run(lease) => {
                     let task = match runs.replay_for(&lease) {
-                        Some(plan) => Some(Ready::Replay(lease, plan)),
+                        Some(plan) => Some(Ready::Replay(plan)),
                         None if lease.task.staged.is_some() => {
                             let stage = runs.load_stage(&lease, &languages, runner.stores()).await;
-                            stage.map(|it| Ready::Stage(lease, it))
+                            stage.map(Ready::Stage)
                         }
                         None => {
                             let consumers = runs.load(&lease, &languages, runner.stores()).await;
-                            runner
-                                .prepare(lease, consumers)
-                                .await
-                                .map(Box::new)
-                                .map(Ready::Prepared)
+                            let prepared = runner.prepare(Arc::clone(&lease), consumers).await;
+                            prepared.map(Box::new).map(Ready::Prepared)
                         }
                     };
                     if let Some(task) = task {
-                        ready.send(task).ok().context("the runner has stopped")?;
+                        ready.send((lease, task)).ok().context("the runner has stopped")?;
                     }
                 }
                 Request::Drain => break,
@@ -119,15 +116,16 @@ pub async fn work(
         anyhow::Ok(())
     };
     let run = async {
-        while let Some(task) = waiting.recv().await {
+        while let Some((lease, task)) = waiting.recv().await {
             match task {
                 Ready::Prepared(task) => runner.run(*task).await,
-                Ready::Stage(lease, stage) => runner.stage(&lease, &stage).await,
-                Ready::Replay(lease, plan) => {
+                Ready::Stage(stage) => runner.stage(&lease, &stage).await,
+                Ready::Replay(plan) => {
                     let load = async |step: &_| load(&languages, step, runner.stores()).await;
                     runner.replay(&lease, &plan, load).await
                 }
             }
+            lease.note_returned();
         }
         runner.finish().await;
         Ok(())

@@ -36,6 +36,9 @@ struct State {
     unclaimed: Span,
     may_split: bool,
     started: Option<Instant>,
+    was_revoked: bool,
+    /// The compute thread has left it.
+    has_returned: bool,
     store_wait: Duration,
     /// Fetched, and not yet charged to a result.
     bytes_read: u64,
@@ -55,6 +58,8 @@ impl LeasedTask {
             unclaimed: task.span,
             may_split: task.staged.is_none(),
             started: None,
+            was_revoked: false,
+            has_returned: false,
             store_wait: Duration::ZERO,
             bytes_read: 0,
             stopped_uploading: Vec::new(),
@@ -121,8 +126,19 @@ impl LeasedTask {
 
     pub fn revoke(&self, job: &JobId) {
         if let Some(at) = self.task.jobs.iter().position(|held| held == job) {
+            self.state.lock().was_revoked = true;
             self.end(at, Ending::Released);
         }
+    }
+
+    pub fn note_returned(&self) {
+        self.state.lock().has_returned = true;
+    }
+
+    /// Whether it has the compute thread, though a revocation has left it no attempt.
+    pub fn is_abandoned(&self) -> bool {
+        let State { started, was_revoked, has_returned, .. } = *self.state.lock();
+        started.is_some() && was_revoked && !has_returned && !self.is_live()
     }
 
     pub fn release(&self) {

@@ -97,6 +97,26 @@ fn a_long_task_checkpoints_and_an_ordinary_one_is_one_file() {
 }
 
 #[test]
+fn a_slot_says_that_it_is_still_in_the_call_of_a_revoked_task() {
+    let world = World::new();
+    let logs = world.table("logs", &[logs(&Shape { rows: 2, ..Shape::default() })], 500);
+    let mut slot = world.slot();
+    let one_long_call = "SELECT block_number, \
+        levenshtein(repeat(concat(id, 'a'), 500000), repeat(concat(id, 'b'), 500000)) AS d FROM logs";
+    let run = slot.submit(one_long_call, &[&logs]);
+    let task = slot.start(&[&run], run.all());
+    let mut pulses = Vec::new();
+    while !matches!(pulses[..], [.., a, b, c] if a == b && b == c) {
+        match slot.next() {
+            FromSlot::Progress { progress, pulse } if progress.position > 0 => pulses.push(pulse),
+            message => assert!(!matches!(message, FromSlot::InAbandonedCall)),
+        }
+    }
+    slot.send(ToSlot::Revoke(AttemptId { task: task.id, job: task.jobs[0].clone() }));
+    while !matches!(slot.next(), FromSlot::InAbandonedCall) {}
+}
+
+#[test]
 fn an_unsplittable_task_declines_a_split_and_stops_when_revoked() {
     let world = World::new();
     let logs = world.table("logs", &[logs(&Shape::default())], 500);

@@ -26,8 +26,6 @@ pub(super) struct SlotState {
     pub plans: BTreeSet<RunId>,
     pub last_run: Option<RunId>,
     pub tenants: Tenants,
-    /// A slot ends a revoked attempt at once, but cannot interrupt the call that it is in.
-    may_be_in_abandoned_call: bool,
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -161,6 +159,7 @@ impl WorkerState {
     pub(super) fn hear_slot(&mut self, slot: usize, message: FromSlot) {
         match message {
             FromSlot::Progress { progress, pulse } => self.progressed(slot, progress, pulse),
+            FromSlot::InAbandonedCall => self.free_if_awaited(slot),
             FromSlot::Report(Report::Result(result)) => {
                 let AttemptId { task, job } = &result.attempt;
                 self.task_started(slot, *task);
@@ -234,7 +233,15 @@ impl WorkerState {
     fn task_started(&mut self, slot: usize, task: TaskId) {
         if let Some(handed) = self.slots[slot].handed(task) {
             handed.stage = Stage::Started;
-            self.slots[slot].may_be_in_abandoned_call = false;
+        }
+    }
+
+    /// Kills a slot whose abandoned call keeps the next task from starting.
+    fn free_if_awaited(&mut self, slot: usize) {
+        let (next, _) = self.slots[slot].running_and_next();
+        if next.is_some_and(|it| it.stage != Stage::Started && it.still_for >= ABANDONED_CALL_GRACE)
+        {
+            self.kill(slot, None);
         }
     }
 
@@ -248,13 +255,11 @@ impl WorkerState {
             && ending == Ending::Released
             && !handed.revoked.contains(&attempt.job);
         let slot_is_done = handed.live.is_empty();
-        let is_abandoned = handed.stage == Stage::Started && handed.revoked.contains(&attempt.job);
         let is_unfit = matches!(ending, Ending::Unfit(_));
         if !handed_back {
             self.end(attempt, ending);
         }
         if slot_is_done {
-            self.slots[slot].may_be_in_abandoned_call |= is_abandoned;
             self.slots[slot].tasks.retain(|handed| handed.task != task);
             self.requeue(task);
         }
@@ -277,17 +282,13 @@ impl WorkerState {
 
     pub(super) fn watch_slots(&mut self, elapsed: Duration) {
         for slot in 0..self.slots.len() {
-            let (place, may_be_blocked) =
-                (self.slots[slot].running(), self.slots[slot].may_be_in_abandoned_call);
+            let place = self.slots[slot].running();
             let Some(running) = self.slots[slot].tasks.get_mut(place) else { continue };
             running.still_for += elapsed;
             if running.live.is_subset(&running.revoked) {
                 running.unwanted_for += elapsed;
             }
-            let is_blocked = may_be_blocked
-                && running.stage != Stage::Started
-                && running.still_for >= ABANDONED_CALL_GRACE;
-            if is_blocked || running.unwanted_for >= REVOKE_GRACE {
+            if running.unwanted_for >= REVOKE_GRACE {
                 self.kill(slot, None);
             } else if running.still_for >= running.timeout {
                 let timeout = humantime::format_duration(running.timeout);

@@ -365,24 +365,42 @@ fn a_slot_that_ignores_a_revocation_is_killed_without_blame() {
     assert_eq!(rig.step(Event::SlotDied(0, None)), ["a1 Released"]);
 }
 
+/// Its one slot has ended a task that was revoked while it ran.
+fn after_a_revocation() -> Rig {
+    let mut rig = Rig::new(1);
+    rig.lease(1, &["a"]);
+    rig.pulse(0, 1, 1);
+    rig.hear(ToWorker::Revoke(attempt(1, "a")));
+    rig.end(0, attempt(1, "a"), Ending::Released);
+    rig
+}
+
 #[test]
 fn a_slot_is_killed_if_a_revoked_function_keeps_the_next_task_from_starting() {
+    let is_in_the_call = || Event::FromSlot(0, FromSlot::InAbandonedCall);
     for starts in [true, false] {
-        let mut rig = Rig::new(1);
-        rig.lease(1, &["a"]);
-        rig.pulse(0, 1, 1);
-        rig.hear(ToWorker::Revoke(attempt(1, "a")));
-        rig.end(0, attempt(1, "a"), Ending::Released);
+        let mut rig = after_a_revocation();
         assert!(rig.wait(Duration::from_secs(5)).is_empty());
+        assert!(rig.step(is_in_the_call()).is_empty());
         rig.lease(2, &["b"]);
+        assert!(rig.step(is_in_the_call()).is_empty());
         if starts {
             rig.pulse(0, 2, 2);
             assert!(rig.wait(Duration::from_secs(5)).is_empty());
+            assert!(rig.step(is_in_the_call()).is_empty());
         } else {
-            assert_eq!(rig.wait(Duration::from_secs(1)), ["kill 0"]);
+            assert!(rig.wait(Duration::from_secs(1)).is_empty());
+            assert_eq!(rig.step(is_in_the_call()), ["kill 0"]);
             assert_eq!(rig.step(Event::SlotDied(0, None)), ["b2 Released"]);
         }
     }
+}
+
+#[test]
+fn a_slot_is_not_killed_while_the_task_after_a_revoked_one_waits_for_the_store() {
+    let mut rig = after_a_revocation();
+    rig.lease(2, &["b"]);
+    assert!(rig.wait(Duration::from_secs(5)).is_empty());
 }
 
 #[test]
