@@ -66,6 +66,6 @@ pub(crate) fn open(
         orphaned,
     };
     let pins = pins.iter().map(|it| (it.id, it.version)).into_grouping_map().min();
-    runs::record(txn, request, &opened, &pins.into_iter().collect(), None);
+    runs::record(txn, request, &opened, &pins.into_iter().collect(), None, None);
     Ok(opened)
 }

@@ -11,7 +11,7 @@ use itertools::{Itertools, iproduct};
 use rebundle_model::catalog_link::Open;
 use rebundle_model::job::Outcome;
 use rebundle_model::refresh::{Remaking, RemakingStep};
-use rebundle_model::table::TablePin;
+use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{
     BlockRange, BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableId, UnixMillis,
 };
@@ -238,10 +238,11 @@ pub(crate) fn read_by(
     Ok(read.iter().filter_map(|it| it.remade()).unique_by(|it| it.by).cloned().collect())
 }
 
-/// For a user's run that is about to open. A refresh has got ahead of its check.
+/// For a user's run that is about to open. A refresh has got ahead of its check, which saw the table in
+/// the version `checked_in`.
 pub(crate) fn refuse_if_overtaken(
     records: &dyn Records,
-    table: &Table,
+    (table, checked_in): (&Table, Option<TableVersion>),
     (seq, recipe): (RunSeq, &Recipe),
     bundles: &BundleSet,
 ) -> Result<()> {
@@ -251,6 +252,14 @@ pub(crate) fn refuse_if_overtaken(
     let source = moved.into_iter().find(|(read, now)| read.version < now.version);
     if source.is_none() && applied::clock(recipe, None).is_none() {
         return Ok(());
+    }
+    // It may have read any change of the sources, and have made bundles that the run would have taken.
+    if let Some(((read, _), seen)) = source.zip(checked_in.filter(|it| *it < table.version)) {
+        let claimed = recipe.asked.iter().fold(bundles.clone(), |all, it| all.union(&it.blocks));
+        let held = summaries::held(records, table.id, &claimed)?;
+        if held.iter().any(|it| it.version > seen && it.remade().is_some()) {
+            return Err(Problem::outdated(&read.name));
+        }
     }
     let own = recipe.inputs.iter().find(|it| it.id == table.id);
     for extent in summaries::held(records, table.id, bundles)? {
@@ -376,8 +385,8 @@ impl Setbacks {
             Entry::Vacant(place) => match records.require(&keys::writer(table, seq))?.act {
                 Act::Function(recipe) => {
                     let remake = records.require(&keys::remake(table, remade.by))?;
-                    let outdated =
-                        (remade.by > seq).then(|| self.outdated(records, run, &recipe, &remake));
+                    let is_later = remade.by > run.opened_after.unwrap_or(seq);
+                    let outdated = is_later.then(|| self.outdated(records, run, &recipe, &remake));
                     place.insert((recipe, remake, outdated.transpose()?.unwrap_or_default()))
                 }
                 Act::Rollback(_) | Act::Restore(_) => return Ok(None),

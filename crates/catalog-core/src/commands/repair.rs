@@ -64,7 +64,7 @@ pub(crate) fn open(
     let earlier = txn.find(&keys::repaired(table.id))?.unwrap_or_default();
     txn.put(keys::repaired(table.id), &earlier.union(&request.bundles));
     let pins = sources.iter().map(|it| (it.id, it.version)).into_grouping_map().min();
-    runs::record(txn, request, &opened, &pins.into_iter().collect(), None);
+    runs::record(txn, request, &opened, &pins.into_iter().collect(), None, None);
     Ok(opened)
 }
 

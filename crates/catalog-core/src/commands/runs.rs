@@ -127,7 +127,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     let undoing = plan.as_ref().map(|plan| &plan.undoing);
     let place = reservations::check(txn, request, existing.as_ref(), undoing, config.sabotaged)?;
     // The oldest version of each table that the run needs.
-    let (mut pins, mut written) = (BTreeMap::new(), None);
+    let (mut pins, mut written, mut opened_after) = (BTreeMap::new(), None, None);
     let (mut table, act, rolls_back, undoing) = match &request.kind {
         OpenKind::Function {
             sources,
@@ -230,7 +230,17 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
                     if let Some(remaking) = request.remaking() {
                         remake::refuse_if_input_is_gone(txn, remaking, &recipe)?;
                     } else {
-                        remake::refuse_if_overtaken(txn, &table, (own, &recipe), &request.bundles)?;
+                        let checked_in = clearance.as_ref().and_then(|it| it.target);
+                        let checked_in = checked_in.filter(|it| it.0 == table.id).map(|it| it.1);
+                        remake::refuse_if_overtaken(
+                            txn,
+                            (&table, checked_in),
+                            (own, &recipe),
+                            bundles,
+                        )?;
+                        if checked_in.is_some() {
+                            opened_after = txn.find(&keys::last_seq())?.filter(|it| *it > own);
+                        }
                         Newcomer {
                             records: txn,
                             table: &table,
@@ -330,7 +340,7 @@ fn open_new(txn: &mut Txn, request: &Open, config: Config) -> Result<Opened> {
     if is_new {
         txn.put(keys::name(&table.name), &table.id);
     }
-    let run = record(txn, request, &opened, &pins, rolls_back);
+    let run = record(txn, request, &opened, &pins, rolls_back, opened_after);
     for (key, application) in Application::of(&run) {
         txn.put(key, &application);
     }
@@ -345,6 +355,7 @@ pub(crate) fn record(
     opened: &Opened,
     pins: &BTreeMap<TableId, TableVersion>,
     rolls_back: Option<(RunId, RunSeq)>,
+    opened_after: Option<RunSeq>,
 ) -> Run {
     let cleared_in = match &request.kind {
         OpenKind::Function { clearance: Some(cleared), .. } if !cleared.changes.is_allowed => {
@@ -355,6 +366,7 @@ pub(crate) fn record(
     };
     let run = Run {
         cleared_in,
+        opened_after,
         submit: request.submit,
         opened: opened.clone(),
         user: request.user.clone(),

@@ -40,6 +40,10 @@ pub struct Run {
     /// The version of its table whose forks were judged at its submit. None if it may replace any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cleared_in: Option<TableVersion>,
+    /// The last place that had been given out at its open, if later than its own. No remake up to there has
+    /// read later input than it has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opened_after: Option<RunSeq>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -197,6 +197,59 @@ fn a_fix_is_checked_again_if_a_refresh_has_overtaken_its_check() {
     fix.finish().exits(0);
 }
 
+const ZEROES: &str = "import pyarrow as pa\ngate()\n\ndef transform(batch):\n    \
+    return pa.table({'block_number': batch['block_number'], 'n': [0] * len(batch)})\n";
+
+/// `t` copies blocks 0:2000 of `logs`.
+fn with_two_whole_bundles() -> Cluster {
+    let cluster = Cluster::start("");
+    super::append(&cluster, "logs", 0, 2000);
+    cluster.write("f.sql", "select block_number, n from logs");
+    cluster.ok("run f.sql --into t");
+    cluster
+}
+
+#[test]
+fn a_fix_takes_the_bundles_that_a_refresh_has_added_during_its_check() {
+    let cluster = with_two_whole_bundles();
+    cluster.write("fix.py", format!("{GATE}{ZEROES}"));
+    let fix = cluster.spawn("run fix.py --from logs --into t");
+    let gate = Gate::under(&cluster.path("cluster/scratch"));
+    gate.until_one_waits();
+    super::append(&cluster, "logs", 2000, 4000);
+    cluster.ok("refresh t");
+    let _open = gate.open();
+    fix.finish().exits(0);
+    assert_eq!(cluster.numbers("t"), Vec::from_iter((0..4000).map(|it| (it, 0))));
+}
+
+#[test]
+fn a_fix_with_a_new_source_outlasts_a_refresh_during_its_check_and_that_sources_appends() {
+    let cluster = with_two_whole_bundles();
+    super::append(&cluster, "txs", 0, 2600);
+    super::append(&cluster, "logs", 2000, 2600);
+    let source = "SOURCE = 'select l.block_number from logs l join txs using (block_number)'\n";
+    cluster.write("fix.py", format!("{GATE}{source}{ZEROES}"));
+    let mut end = 2600;
+    let mut append_txs = || {
+        super::append(&cluster, "txs", end, end + 1);
+        end += 1;
+    };
+    let gate = Gate::under(&cluster.path("cluster/scratch"));
+    let fix = cluster.spawn("run fix.py --into t --id fix");
+    // It is loaded for its `SOURCE`, and again once its sources are pinned.
+    gate.until_one_waits();
+    gate.admit();
+    gate.until_one_waits();
+    cluster.ok("refresh t");
+    while comes_to(&gate, &cluster, "fix") {
+        append_txs();
+        gate.admit();
+    }
+    fix.finish().exits(0);
+    assert_eq!(cluster.numbers("t"), Vec::from_iter((0..2600).map(|it| (it, 0))));
+}
+
 #[test]
 fn an_earlier_refresh_does_not_take_rows_back_to_its_own_time() {
     let (cluster, gate) = with_a_slow_copy();
