@@ -263,6 +263,17 @@ pub struct Switch {
     pub apply: RunId,
 }
 
+/// What the scheduler sends the catalog, once a stage has caught up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SwitchAttempt {
+    pub switch: Switch,
+    /// Those of production's tables that the stage has caught up with.
+    pub versions: Versions,
+    pub attempt: u64,
+    /// As in [`PlanQuestion`](crate::refresh::PlanQuestion).
+    pub user_since: Option<crate::UnixMillis>,
+}
+
 pub type Versions = BTreeMap<TableId, TableVersion>;
 
 /// What does this SQL read and use? It may have parameters that it does not use.

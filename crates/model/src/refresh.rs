@@ -117,6 +117,9 @@ pub struct PlanQuestion {
     /// None for the operator.
     #[schema(value_type = Option<Vec<String>>)]
     pub writable: Option<Vec<TablePattern>>,
+    /// For an apply or a switch, when its user was added.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub user_since: Option<UnixMillis>,
     /// Those of the last plan.
     pub imports: Vec<TablePin>,
     /// When the refresh was accepted.

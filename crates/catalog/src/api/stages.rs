@@ -8,7 +8,7 @@ use rebundle_catalog_core::{Answer, Command, Edit, Result, stages};
 use rebundle_model::api::revisions::{Collection, RevisionQuery};
 use rebundle_model::api::stages::{StageDetail, StageState, StageSummary};
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::project::{Admission, Stage, StagePlacing, Switch, Versions};
+use rebundle_model::project::{Admission, Stage, StagePlacing, Switch, SwitchAttempt, Versions};
 use rebundle_model::{Problem, StageName, TableName};
 use rebundle_node::http::{Json, Path, Revision};
 use rebundle_node::link::STAGES_PATH;
@@ -121,10 +121,11 @@ async fn at_rest(
 async fn switch(
     State(shared): State<Shared>,
     caller: Caller,
-    Json((switch, versions, attempt)): Json<(Switch, Versions, u64)>,
+    Json(SwitchAttempt { switch, versions, attempt, user_since }): Json<SwitchAttempt>,
 ) -> ApiResult<()> {
     caller.require_scheduler()?;
-    let objection = guard_all(&shared, &switch, &versions).await.err();
+    let guards = guard_all(&shared, &switch, &versions).await;
+    let objection = shared.node.refuse_if_revoked(&switch.user, user_since).await.and(guards).err();
     let data_bucket = shared.bucket.name.clone();
     let checked = stages::CheckedSwitch { switch, versions, attempt, objection, data_bucket };
     Ok(Json(shared.command_of(&caller, Command::Switch(Box::new(checked))).await.map(drop)?))

@@ -12,7 +12,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use rebundle_model::api::users::TablePattern;
 use rebundle_model::connection::{KeyPair, Secret, StoreAccess};
-use rebundle_model::{Problem, ProblemKind, StageName, TableName, UserName};
+use rebundle_model::{Problem, ProblemKind, StageName, TableName, UnixMillis, UserName};
 use serde::{Deserialize, Serialize};
 
 use self::directory::Account;
@@ -120,9 +120,17 @@ impl<S: Send + Sync> FromRequestParts<S> for Caller {
 }
 
 impl Node {
-    /// Whether some token is still this `caller`'s, with these rights.
-    pub async fn knows(&self, caller: &Caller) -> Result<bool, Problem> {
-        self.directory().has(caller).await
+    /// For work that goes on after its request. With the [time](Bearer::user_since) at which the analyst was
+    /// added, a later one of that name does not count.
+    pub async fn refuse_if_revoked(
+        &self,
+        user: &UserName,
+        since: Option<UnixMillis>,
+    ) -> Result<(), Problem> {
+        if *user == Caller::Operator.name() || self.directory().has(user, since).await? {
+            return Ok(());
+        }
+        Err(Problem::new(ProblemKind::Forbidden, format!("its user `{user}` has been revoked")))
     }
 }
 
@@ -131,8 +139,15 @@ pub struct Bearer(Node, Secret);
 
 impl Bearer {
     pub async fn caller(&self) -> Result<Caller, Problem> {
-        let account = self.0.directory().account(self.1.expose()).await?;
-        Ok(account.ok_or_else(unknown_token)?.caller)
+        Ok(self.account().await?.caller)
+    }
+
+    pub async fn user_since(&self) -> Result<UnixMillis, Problem> {
+        Ok(self.account().await?.created)
+    }
+
+    async fn account(&self) -> Result<directory::Account, Problem> {
+        self.0.directory().account(self.1.expose()).await?.ok_or_else(unknown_token)
     }
 }
 

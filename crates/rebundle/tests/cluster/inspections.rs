@@ -339,6 +339,28 @@ fn facts_are_not_used_for_a_table_that_has_changed_meanwhile() {
 }
 
 #[test]
+fn a_stage_is_not_switched_for_an_analyst_who_is_revoked_while_its_files_are_read() {
+    let cluster = deployment(0);
+    fs::create_dir(cluster.path("p")).unwrap();
+    cluster.write("p/live.sql", "select block_number, n * 666 as n from numbers");
+    cluster.ok("user add ada --write '*'");
+    cluster.ok("apply p --stage pr --cluster ada.json");
+    let (publish, process) = begin(&cluster, "publish --stage pr --cluster ada.json");
+    signal(process, Signal::STOP);
+    heal(&cluster);
+    cluster.ok("user revoke ada");
+    let said = publish.finish().stderr;
+    let switch = said.lines().find_map(|it| it.strip_prefix("Switch ")).unwrap();
+    eventually("the catalog has heard", || {
+        let listing = cluster.run("tables --cluster ada.json");
+        listing.stdout.is_empty().then_some(()).ok_or("she is served")
+    });
+    signal(process, Signal::CONT);
+    cluster.run(&format!("wait {switch}")).exits(1).says("`ada` has been revoked");
+    assert_eq!(cluster.numbers("live"), numbers(0..3, |n| n));
+}
+
+#[test]
 fn files_that_the_store_does_not_give_hold_up_no_other_commit() {
     let cluster = deployment(0);
     cluster.ok("run second.sql --into live --id other");

@@ -42,8 +42,8 @@ impl Refreshes {
             submitter.require_places(&places).await?;
             let survey = submitter.survey(&caller, &request, bind_checks).await?;
             let (models, functions) = survey.models();
-            bearer.caller().await?;
             let mut question = question_of(caller);
+            question.user_since = Some(bearer.user_since().await?);
             (question.request.allow_shrink, question.stage) = (request.allow_shrink, request.stage);
             let (seq, is_placed, switching, scope) = (*seq, false, None, survey.scope);
             let project = Project {
@@ -201,19 +201,18 @@ impl Refreshes {
 
     /// False for an apply whose analyst has been revoked. It starts nothing more, and ends once its runs have.
     pub(super) async fn follow_rights(&self, machine: &Machine) -> Result<bool, Problem> {
-        let analyst = {
+        let (user, since) = {
             let refresh = machine.durable.borrow();
-            let is_open = refresh.project().is_some() && !refresh.is_stopping();
-            let writable = refresh.question().writable.clone().filter(|_| is_open);
-            writable
-                .map(|writable| Caller::Analyst { name: refresh.status().user.clone(), writable })
+            if refresh.project().is_none() || refresh.is_stopping() {
+                return Ok(true);
+            }
+            (refresh.status().user.clone(), refresh.question().user_since)
         };
-        let Some(analyst) = analyst else { return Ok(true) };
-        if self.node.knows(&analyst).await? {
-            return Ok(true);
-        } else if machine.durable.borrow().awaited().is_empty() {
-            let message = format!("its user `{}` has been revoked", analyst.name());
-            let problem = Problem::new(ProblemKind::Forbidden, message);
+        let problem = match self.node.refuse_if_revoked(&user, since).await {
+            Err(problem) if problem.kind == ProblemKind::Forbidden => problem,
+            outcome => return outcome.map(|()| true),
+        };
+        if machine.durable.borrow().awaited().is_empty() {
             self.change(machine, |it| it.fail(problem)).await?;
         }
         Ok(false)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rebundle_model::api::runs::RunState;
 use rebundle_model::api::stages::{StageState, SwitchRequest};
-use rebundle_model::project::{Places, Stage, Switch, Versions};
+use rebundle_model::project::{Places, Stage, Switch, SwitchAttempt, Versions};
 use rebundle_model::{Problem, ProblemKind, RunId};
 use rebundle_node::users::Bearer;
 use rebundle_node::{Caller, now};
@@ -56,7 +56,7 @@ impl Refreshes {
             (Some(stage.name.clone()), request.allow_shrink);
         let switch = Switch { request, user: user.clone(), seq: *seq, apply: stage.apply.clone() };
         submitter.ask_about_stage::<Option<Versions>>("rest", &switch).await?;
-        bearer.caller().await?;
+        question.user_since = Some(bearer.user_since().await?);
         self.record(
             &places,
             question,
@@ -97,7 +97,12 @@ impl Refreshes {
         else {
             return Ok(false);
         };
-        let attempt = (asked.switch, asked.versions, asked.attempt);
+        let attempt = SwitchAttempt {
+            switch: asked.switch,
+            versions: asked.versions,
+            attempt: asked.attempt,
+            user_since: machine.durable.borrow().question().user_since,
+        };
         let answer = self.submitter.ask_about_stage("switch", &attempt).await;
         self.change(machine, |it| it.end_switch(now().wall, answer)).await?.map(|()| true)
     }

@@ -54,7 +54,7 @@ type Accounts = BTreeMap<String, Account>;
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Account {
     pub caller: Caller,
-    created: UnixMillis,
+    pub created: UnixMillis,
     #[serde(default)]
     pub reads_through_catalog: bool,
     /// The store itself knows the holder's keys. With neither, the holder has its shared key.
@@ -213,8 +213,14 @@ impl Directory {
         Ok(found.map(|(_, account)| account))
     }
 
-    pub(super) async fn has(&self, caller: &Caller) -> Result<bool, Problem> {
-        let found = self.find(|accounts| accounts.iter().find(|it| it.1.caller == *caller));
+    pub(super) async fn has(
+        &self,
+        name: &UserName,
+        created: Option<UnixMillis>,
+    ) -> Result<bool, Problem> {
+        let is_meant =
+            |it: &Account| it.caller.name() == *name && created.is_none_or(|at| at == it.created);
+        let found = self.find(|accounts| accounts.iter().find(|it| is_meant(it.1)));
         Ok(found.await?.is_some())
     }
 

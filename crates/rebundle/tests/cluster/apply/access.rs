@@ -1,6 +1,6 @@
 //! What an analyst's rights let her do with a project.
 
-use rebundle_testkit::{Cluster, Gate, numbers};
+use rebundle_testkit::{Cluster, Gate, eventually, numbers};
 
 use super::ends::gated;
 use super::{A, B, apply, model};
@@ -64,4 +64,23 @@ fn revoking_an_analyst_ends_her_apply_that_waits() {
     let _open = gate.open();
     cluster.ok("wait slow");
     assert_eq!(cluster.numbers("b"), numbers(0..8, |n| n * 2 + 1));
+}
+
+#[test]
+fn a_new_token_of_the_same_name_does_not_revive_a_revoked_analysts_apply() {
+    let cluster = with_a();
+    model(&cluster, "b.sql", B);
+    cluster.ok("user add ada --write '*'");
+    cluster.with_workers_paused(|| {
+        cluster.ok("apply p --id hers --detach --cluster ada.json");
+        cluster.ok("user revoke ada");
+        std::fs::rename(cluster.path("ada.json"), cluster.path("old.json")).unwrap();
+        cluster.ok("user add ada --write '*'");
+        eventually("the scheduler has heard", || {
+            let status = cluster.run("status hers --json --cluster old.json");
+            status.stdout.is_empty().then_some(()).ok_or("she is served")
+        });
+    });
+    cluster.run("wait hers").exits(1).says("`ada` has been revoked");
+    cluster.run("table b").exits(2);
 }
