@@ -40,6 +40,12 @@ pub fn for_run(run: &RunStatus, remains: &Remains, request: Option<&FunctionRun>
         false => Advice::new(CLOSED),
     };
     let steps = match request.filter(|_| !remains.is_repair) {
+        Some(_) if let Some(stage) = &remains.stage => {
+            let text = "It makes a model of a stage. Mend the model's file if that is at fault, \
+                        and apply the project again:";
+            let option = option("stage", stage.as_str());
+            vec![Advice::to_run(text, command("apply", "PATH", [option]))]
+        }
         Some(request) => Stopped { run, remains, request }.steps(resume()),
         None if remains.is_undone => vec![Advice::new("Nothing: it has been undone.")],
         None if remains.is_repair => {

@@ -82,6 +82,10 @@ function patchChildren(parent, children) {
 
 function patch(old, fresh) {
   if (old instanceof HTMLDetailsElement) fresh.open = old.open;
+  if (old instanceof HTMLDivElement && fresh instanceof HTMLDivElement) {
+    if (old.className !== fresh.className) old.className = fresh.className;
+    if (old.style.cssText !== fresh.style.cssText) old.style.cssText = fresh.style.cssText;
+  }
   if (old instanceof HTMLCanvasElement) {
     fresh.drawOn(old);
   } else if (old instanceof Element && old.cloneNode().isEqualNode(fresh.cloneNode())) {

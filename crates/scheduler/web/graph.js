@@ -19,15 +19,42 @@ function measure(cards) {
   return sizes.map(({ width, height }) => ({ width: Math.ceil(width), height: Math.ceil(height) }));
 }
 
-// From each name to its card's box. A column is sorted by where its cards' inputs are, so that few lines cross.
-function layOut(nodes, sizes) {
-  const [levels, columns, places] = [new Map(), [], new Map()];
-  nodes.forEach((node, at) => {
-    const level = Math.max(-1, ...node.inputs.map((name) => levels.get(name) ?? -1)) + 1;
-    levels.set(node.name, level);
-    (columns[level] ??= []).push({ ...node, ...sizes[at] });
-  });
-  const pull = ({ inputs }) => inputs.reduce((sum, name) => sum + (places.get(name)?.top ?? 0), 0) / (inputs.length || 1);
+// From each name to its column, which is after those of its inputs.
+function levelsOf(nodes) {
+  const [inputs, levels] = [new Map(nodes.map(({ name, inputs }) => [name, inputs])), new Map()];
+  const levelOf = (name) => {
+    if (!levels.has(name) && inputs.has(name)) {
+      // A circle ends here.
+      levels.set(name, -1);
+      levels.set(name, Math.max(-1, ...inputs.get(name).map(levelOf)) + 1);
+    }
+    return levels.get(name) ?? -1;
+  };
+  nodes.forEach(({ name }) => levelOf(name));
+  return levels;
+}
+
+// The boxes that a line passes, from its input to its reader. In each column between them it has a lane, clear of the cards.
+function route(input, name, levels) {
+  const between = Array.from({ length: levels.get(name) - levels.get(input) - 1 }, (_, step) => `${input} ${step + 1}`);
+  return [input, ...between, name];
+}
+
+// From each card's or lane's name to its box. A column is sorted by where its lines come from, so that few cross.
+function layOut(nodes, sizes, levels, routes) {
+  const [boxes, columns, places] = [new Map(), [], new Map()];
+  const add = (name, level, size) => {
+    boxes.set(name, { name, inputs: [], ...size });
+    (columns[level] ??= []).push(boxes.get(name));
+  };
+  nodes.forEach(({ name }, at) => add(name, levels.get(name), sizes[at]));
+  for (const [input, ...others] of routes) {
+    others.forEach((name, step) => {
+      if (!boxes.has(name)) add(name, levels.get(input) + step + 1, { width: 0, height: ROW_GAP });
+      boxes.get(name).inputs.push(others[step - 1] ?? input);
+    });
+  }
+  const pull = ({ inputs }) => inputs.reduce((sum, name) => sum + places.get(name).top, 0) / (inputs.length || 1);
   let left = 0;
   for (const column of columns) {
     const width = Math.max(...column.map((card) => card.width));
@@ -41,19 +68,27 @@ function layOut(nodes, sizes) {
   return places;
 }
 
-// Each of the `nodes` has a `name`, a `state`, its `content`, and the names of its `inputs`, which come before it.
+// Each of the `nodes` has a `name`, a `state`, its `content`, and the names of its `inputs`.
 export function graph(nodes) {
   const cards = nodes.map(({ name, state, content }) => h("div", { id: `node-${name}`, className: `node ${state}` }, content));
-  const places = layOut(nodes, measure(cards));
+  const levels = levelsOf(nodes);
+  const routes = nodes.flatMap(({ name, inputs }) =>
+    inputs.filter((input) => levels.get(input) < levels.get(name)).map((input) => route(input, name, levels)),
+  );
+  const places = layOut(nodes, measure(cards), levels, routes);
   const extent = (start, size) => Math.max(0, ...[...places.values()].map((place) => place[start] + place[size]));
   const [width, height] = [extent("left", "width"), extent("top", "height")];
-  const line = (input, name) => {
-    const [from, to] = [places.get(input), places.get(name)];
-    const [x, y, end] = [from.left + from.width, from.top + from.height / 2, to.top + to.height / 2];
-    const d = `M${x} ${y} H${to.left - COLUMN_GAP} C${to.left - COLUMN_GAP / 2} ${y} ${to.left - COLUMN_GAP / 2} ${end} ${to.left} ${end}`;
-    return svg("path", { d }, svg("title", {}, `${name} reads ${input}`));
+  const line = (names) => {
+    const boxes = names.map((name) => places.get(name));
+    const middle = ({ top, height }) => top + height / 2;
+    const steps = boxes.slice(1).map((to, at) => {
+      const bend = to.left - COLUMN_GAP / 2;
+      return `H${to.left - COLUMN_GAP} C${bend} ${middle(boxes[at])} ${bend} ${middle(to)} ${to.left} ${middle(to)}`;
+    });
+    const d = `M${boxes[0].left + boxes[0].width} ${middle(boxes[0])} ${steps.join(" ")}`;
+    return svg("path", { d }, svg("title", {}, `${names.at(-1)} reads ${names[0]}`));
   };
-  const lines = nodes.flatMap(({ name, inputs }) => inputs.filter((input) => places.has(input)).map((input) => line(input, name)));
+  const lines = routes.map(line);
   const box = (element, sizes) => {
     for (const [name, pixels] of Object.entries(sizes)) element.style[name] = `${pixels}px`;
     return element;

@@ -15,7 +15,8 @@ export async function refreshesView() {
   const columns = {
     Refresh: ({ run }) => link(run, "refreshes", run),
     State: ({ state }) => badge(state),
-    "Fresh tables": freshTables,
+    // An apply's own page counts its models.
+    "Fresh tables": (refresh) => (refresh.is_apply ? faint("an apply") : freshTables(refresh)),
     "Bundles made": (refresh) => total(refresh, "bundles"),
     Owner: ({ user }) => user,
     Submitted: ({ submitted_at }) => time(submitted_at),

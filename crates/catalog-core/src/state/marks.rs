@@ -115,8 +115,9 @@ impl Input {
         bundles.iter().filter(is_same).collect()
     }
 
-    pub fn shown(&self) -> InputVersion {
-        InputVersion { table: self.name.clone(), version: self.version }
+    pub fn shown(&self, records: &dyn Records) -> Result<InputVersion> {
+        let table = self.in_stage(records)?.map_or_else(|| self.name.clone(), |it| it.name);
+        Ok(InputVersion { table, version: self.version })
     }
 
     /// The table that a function would now read in its place: what has the name that was read or,

@@ -17,7 +17,7 @@ use crate::lineage::recipes::onwards;
 use crate::state::records::{Table, TableKind};
 use crate::state::store::Typed;
 use crate::state::writers::Act;
-use crate::state::{keys, load};
+use crate::state::{keys, load, stages};
 use crate::{Records, Result};
 
 /// Leaves out the runs that were never opened.
@@ -114,6 +114,8 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
     let table = load::table_with_id(records, run.opened.table)?;
     let Some(table) = table.filter(|it| it.retired.is_none()) else { return Ok(None) };
     let TableKind::Target(target) = &table.kind else { panic!("a run wrote to a source") };
+    let stage = stages::of_namespace(records, &table.name)?;
+    let stage = stage.filter(|it| it.owns(&table.name)).map(|it| it.name);
     if run.remakes.is_some() {
         return Ok(None);
     } else if run.repairs.is_some() {
@@ -129,6 +131,7 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
             left: run.bundles.difference(&reach::of(records, id, &run, &progress)?),
             own: run.bundles,
             table: table.name,
+            stage,
         }));
     }
     let (history, seq) = (History::load(records, table.id)?, run.opened.seq);
@@ -173,5 +176,6 @@ pub fn remains(records: &dyn Records, id: &RunId) -> Result<Option<Remains>> {
         left,
         own,
         table: table.name,
+        stage,
     }))
 }

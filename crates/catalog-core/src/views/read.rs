@@ -20,7 +20,6 @@ use crate::guards::checks;
 use crate::lineage::history::{Bases, History};
 use crate::lineage::rows::Rows;
 use crate::lineage::{coverage, stale};
-use crate::state::marks::Input;
 use crate::state::paged::Cells;
 use crate::state::records::{
     Content, FinishedRun, Held, Jobs, Run, Standing, Step, StepKind, Table, TableKind,
@@ -323,14 +322,14 @@ fn written(
         let run =
             runs.get(owner).map_or_else(|| load::run(records, owner), |it| Ok(it.0.clone()))?;
         let recipe = remake.as_ref().map(|it| &it.1).or(history.find(seq).and_then(Writer::recipe));
-        let inputs = recipe.map(Recipe::tables);
+        let inputs = recipe.into_iter().flat_map(Recipe::tables).unique_by(|it| it.id);
         Ok(Written {
             blocks: BlockRange { start, end },
             run: owner.clone(),
             refreshed_by: (owner != maker).then(|| maker.clone()),
             user: run.user.clone(),
             digest: run.digest.clone(),
-            inputs: inputs.into_iter().flatten().unique_by(|it| it.id).map(Input::shown).collect(),
+            inputs: inputs.map(|it| it.shown(records)).try_collect()?,
             restored_by: (holder != maker).then(|| holder.clone()),
             beneath: beneath.iter().map(|it| history.get(*it).run.clone()).collect(),
         })

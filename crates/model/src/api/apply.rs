@@ -140,6 +140,9 @@ pub struct ApplyStatus {
     /// If it is the publish or the restore of a stage.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub switch: Option<SwitchRequest>,
+    /// For an apply to a stage, the last publish or restore that was accepted while it was the stage's latest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_switch: Option<RunId>,
     /// Only in the answer to a `PUT` that finds it done: what has since happened to a table or stage that it
     /// left as its files say. Its own runs have [fates](super::undo::Fate).
     #[serde(default, skip_serializing_if = "Option::is_none")]

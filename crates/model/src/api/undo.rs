@@ -107,6 +107,9 @@ impl Fate {
 pub struct Remains {
     /// The name that its table has now.
     pub table: TableName,
+    /// The stage whose applies alone may change that table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stage: Option<crate::StageName>,
     pub is_undone: bool,
     /// It reads its own target.
     pub is_update: bool,

@@ -356,7 +356,7 @@ fn a_stage_is_not_switched_for_an_analyst_who_is_revoked_while_its_files_are_rea
         listing.stdout.is_empty().then_some(()).ok_or("she is served")
     });
     signal(process, Signal::CONT);
-    cluster.run(&format!("wait {switch}")).exits(1).says("`ada` has been revoked");
+    cluster.run(&format!("wait {switch}")).exits(2).says("`ada` has been revoked");
     assert_eq!(cluster.numbers("live"), numbers(0..3, |n| n));
 }
 

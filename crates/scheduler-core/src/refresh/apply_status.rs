@@ -60,6 +60,7 @@ impl Refresh {
             tables,
             others,
             switch,
+            last_switch: None,
             undone: None,
         })
     }

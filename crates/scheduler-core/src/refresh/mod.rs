@@ -20,7 +20,7 @@ mod pass;
 pub mod project;
 mod rebinding;
 mod recipe;
-mod stage;
+pub mod stage;
 
 use std::collections::{BTreeMap, BTreeSet};
 

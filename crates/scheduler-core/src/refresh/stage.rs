@@ -8,12 +8,14 @@ use rebundle_model::api::runs::{RunState, RunStatus};
 use rebundle_model::api::stages::{Comparison, StageState};
 use rebundle_model::project::{Scope, Stage, StagePlacing, StagedTable, Switch, Versions};
 use rebundle_model::refresh::TablePlan;
+use rebundle_model::state::Change;
 use rebundle_model::{Problem, ProblemKind, RunId, StageName, TableName, UnixMillis};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::project::{Model, Project, Role};
 use super::{Refresh, lasts};
+use crate::stored;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Switching {
@@ -54,7 +56,17 @@ impl Project {
     }
 }
 
+/// Holds the ID of the last switch of the stage that this `apply` has built.
+pub fn last_switch_key(apply: &RunId) -> String {
+    format!("switched/{apply}")
+}
+
 impl Refresh {
+    /// For the commit that first saves a switch.
+    pub fn save_as_last_switch(&self) -> Option<Change> {
+        Some(stored::put(last_switch_key(&self.switching()?.switch.apply), &self.status.run))
+    }
+
     pub fn stage(&self) -> Option<&StageName> {
         self.question.stage.as_ref()
     }

@@ -77,6 +77,7 @@ stored_records![
     Refresh,
     Outcome,
     FunctionRun,
+    RunId,
     WorkerId,
     u64
 ];

@@ -129,7 +129,10 @@ async fn status(
 ) -> Result<ApplyStatus, Problem> {
     let unknown = || Problem::not_found(format!("there is no apply `{id}`"));
     let refresh = app.refreshes.after(id, patience).await?.ok_or_else(unknown)?;
-    refresh
-        .apply_status(unless_lost(app, refresh.status().clone(), caller).await?)
-        .ok_or_else(unknown)
+    let status = unless_lost(app, refresh.status().clone(), caller).await?;
+    let mut status = refresh.apply_status(status).ok_or_else(unknown)?;
+    if refresh.stage().is_some() {
+        status.last_switch = app.refreshes.last_switch(id).await?;
+    }
+    Ok(status)
 }

@@ -77,7 +77,8 @@ impl Refreshes {
         (question.at, question.after) = (now().wall, Some(*seq));
         let refresh = Refresh::of_project(id.clone(), user.clone(), question, project);
         let functions = functions.iter().map(|it| project::save_function(id, it));
-        self.state.commit(functions.chain(refresh.save()).collect()).await?;
+        let changes = functions.chain(refresh.save()).chain(refresh.save_as_last_switch());
+        self.state.commit(changes.collect()).await?;
         tracing::info!(run = %id, %user, "accepted an apply");
         self.drive_with(refresh, rehearsals);
         Ok(())

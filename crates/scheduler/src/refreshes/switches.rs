@@ -11,6 +11,7 @@ use rebundle_node::users::Bearer;
 use rebundle_node::{Caller, now};
 use rebundle_scheduler_core::refresh::Refresh;
 use rebundle_scheduler_core::refresh::project::Project;
+use rebundle_scheduler_core::refresh::stage::last_switch_key;
 
 use super::applies::fingerprint;
 use super::{Machine, Refreshes, question_of};
@@ -64,6 +65,13 @@ impl Refreshes {
             Default::default(),
         )
         .await
+    }
+
+    pub async fn last_switch(&self, apply: &RunId) -> Result<Option<RunId>, Problem> {
+        let key = last_switch_key(apply);
+        let Some(stored) = self.state.get(&key).await? else { return Ok(None) };
+        Ok(serde_json::from_slice(&stored)
+            .map_err(|error| self.state.undecodable(format!("{key}: {error}")))?)
     }
 
     async fn require_built(&self, Stage { name, apply, .. }: &Stage) -> Result<(), Problem> {

@@ -23,9 +23,11 @@ use rebundle_model::api::advice::HalfRewritten;
 use rebundle_model::api::lineage::Lineage;
 use rebundle_model::api::refresh::{RefreshRequest, StaleRange};
 use rebundle_model::api::undo::Stale;
-use rebundle_model::refresh::{PlanQuestion, RefreshPlan, Surveyed, TablePlan};
+use rebundle_model::refresh::{PlanQuestion, RefreshPlan, Surveyed, TablePlan, Work};
 use rebundle_model::table::TablePin;
-use rebundle_model::{BlockRange, BundleSet, RunId, RunSeq, TableId, TableName, UnixMillis};
+use rebundle_model::{
+    BlockRange, BundleSet, Problem, RunId, RunSeq, TableId, TableName, UnixMillis,
+};
 
 use self::assess::Assessor;
 use self::beside::Company;
@@ -155,11 +157,25 @@ pub fn survey(records: &dyn Records, mut question: PlanQuestion) -> Result<Vec<S
     });
     let sources = sources.collect_vec();
     let plans = plan_over(records, graph, &question)?.tables.into_iter().zip_eq(sources);
-    let surveyed = |(plan, sources): (TablePlan, _)| {
+    // Why a table cannot be read whole, if no refresh will mend that.
+    let mut refusals = BTreeMap::<TableId, Problem>::new();
+    let surveyed = |(mut plan, sources): (TablePlan, _)| {
         let stored = load::table(records, &plan.name)?;
         let rows @ Rows { history, .. } = &Rows::present(records, &stored)?;
-        let left = half_rewritten::leftovers(rows)?.into_iter();
+        let steps = plan.work.iter().flatten().flat_map(|it| match it {
+            Work::Pass(pass) => &pass.remaking.steps[..],
+            Work::Amendment(_) => &[],
+        });
+        let mut whole = steps.flat_map(|it| &history.recipe(it.run).whole);
+        if let Some(refusal) = whole.find_map(|it| refusals.get(&it.id)) {
+            plan.work = Err(refusal.clone());
+        }
+        let left = half_rewritten::leftovers(rows)?;
+        if let Some(first) = left.first().filter(|_| plan.due == 0) {
+            refusals.insert(plan.id, first.refusal(history, &plan.name));
+        }
         let left = left
+            .into_iter()
             .map(|it| HalfRewritten { run: history.get(it.run).run.clone(), bundles: it.bundles });
         Ok(Surveyed { plan, sources, half_rewritten: left.collect() })
     };
