@@ -135,3 +135,15 @@ fn no_cast_in_the_next_model_reads_digits_in_the_wrong_base() {
         assert_eq!(read.exits(0).stdout, "n\n18\n", "{text}");
     }
 }
+
+#[test]
+fn a_written_cast_stores_a_marked_decimal_as_a_bigint() {
+    let cluster = with_rows();
+    run(&cluster, FIRST, "first", "trino").exits(0);
+    let second = "SELECT block_number, CAST(place AS BIGINT) AS n, CAST(places AS ARRAY(BIGINT)) AS all_n FROM first";
+    run(&cluster, second, "second", "trino").exits(0);
+    let shown = cluster.ok("table second").stdout;
+    assert!(shown.contains("list<long>") && !shown.contains("decimal"), "{shown}");
+    let read = query(&cluster, "SELECT n + all_n[1] AS n FROM second ORDER BY 1", "default");
+    assert_eq!(read.exits(0).stdout, "n\n2\n3\n4\n5\n");
+}

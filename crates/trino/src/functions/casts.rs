@@ -1,5 +1,6 @@
 //! Casts, and the conversions that need none.
 
+use arrow::datatypes::DataType;
 use itertools::Itertools;
 
 use super::exact::{
@@ -7,7 +8,7 @@ use super::exact::{
 };
 use super::{json_casts, maps, number_text, time_text, times};
 use crate::emit::integer_name;
-use crate::expr::{Expr, Node, Operation};
+use crate::expr::{Expr, Layout, Node, Operation};
 use crate::shortcuts::{Miss, Shortcut, map, tried};
 use crate::types::Type;
 use crate::value::{Outcome, Owned, Value, fail, ok, or_null};
@@ -35,7 +36,23 @@ pub fn cast(value: Expr, to: &Type, is_try: bool) -> Result<Expr> {
     if !can_cast(&value.ty, to) {
         return unsupported(format!("a cast of {} to {to}", value.ty));
     }
+    // A table's decimal that is marked as a `BIGINT` is stored as one again, if a cast asks for that.
+    if value.ty == *to
+        && to.has(|it| matches!(it, Type::Integer(_)))
+        && matches!(value.layout(), Layout::Stored(it) if has_decimal(&it))
+    {
+        let same = Operation::new(&format!("cast to {to}"), |it: &[Value]| Ok(it[0].owned()));
+        return Ok(same.native(Some("$1")).call([value], to.clone()));
+    }
     Ok(converted(value, to, is_try))
+}
+
+fn has_decimal(stored: &DataType) -> bool {
+    match stored {
+        DataType::List(part) | DataType::Map(part, _) => has_decimal(part.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|it| has_decimal(it.data_type())),
+        plain => plain.is_decimal(),
+    }
 }
 
 fn converted(value: Expr, to: &Type, is_try: bool) -> Expr {
