@@ -44,13 +44,18 @@ pub enum Dialect {
 }
 
 impl Dialect {
-    /// Rises, past every value so far, with each release in which the same function can give other rows.
+    /// Rises, to two past every value so far, with each release in which the same function can give other rows.
     /// A Python function has that of its `SOURCE`, or else the default one.
     pub const fn meaning(self) -> u32 {
         match self {
-            Self::Default => 7,
-            Self::Trino => 8,
+            Self::Default | Self::Trino => 9,
         }
+    }
+
+    /// Of a run that an earlier release accepted, and this one finishes. Its rows are this one's, but its
+    /// columns have that one's marks.
+    pub const fn resumed_meaning(self) -> u32 {
+        self.meaning() - 1
     }
 
     pub fn is_default(&self) -> bool {
@@ -176,6 +181,6 @@ mod tests {
     #[test]
     fn each_release_chooses_its_meanings() {
         let chosen = (RELEASE, Dialect::Default.meaning(), Dialect::Trino.meaning());
-        assert_eq!(chosen, ("0.9.0", 7, 8));
+        assert_eq!(chosen, ("0.9.0", 9, 9));
     }
 }

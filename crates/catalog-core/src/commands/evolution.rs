@@ -10,15 +10,18 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use rebundle_model::plan::Dialect;
 use rebundle_model::schema::{Column, ColumnKind, ColumnType};
 use rebundle_model::table::TableVersion;
 use rebundle_model::{BundleSet, Problem, RunId, RunSeq, list_ranges};
 
 use crate::guards::columns;
+use crate::lineage::applied;
 use crate::lineage::history::History;
 use crate::state::records::{Content, Run, Schema, StepKind, Table, TableKind, Target};
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
+use crate::state::writers::is_one_function;
 use crate::state::{keys, load, summaries};
 use crate::{Records, Result};
 
@@ -203,15 +206,51 @@ pub(crate) fn settle(txn: &mut Txn, table: &mut Table, run: &Run) -> Result<()> 
 
     // An empty bundle has no say in a column's type.
     let with_rows = held.iter().filter(|it| it.rows > 0).map(|it| it.maker());
-    let mut shared = BTreeMap::new();
-    for maker in with_rows.collect::<BTreeSet<_>>() {
-        for (id, number) in numbers(&makers[maker].0.opened.columns) {
-            let so_far = shared.entry(id).or_insert(number);
-            *so_far = mixed(*so_far, number);
-        }
-    }
+    let with_rows = with_rows.collect::<BTreeSet<_>>().into_iter().map(|it| &makers[it].0);
+    let shared = shared_kinds(txn, with_rows, &now)?;
     retype(table, |id, now| shared.get(&id).copied().unwrap_or(now));
     Ok(())
+}
+
+/// By field ID. Frozen rows of an earlier release are never made again, and lack the marks that it did not know.
+/// So they take those that this release gives the same function, and in Trino's dialect any `BIGINT`'s.
+/// Until it has run their function, they keep the mark of padded digits that a column has `now`.
+fn shared_kinds<'a>(
+    records: &dyn Records,
+    makers: impl Iterator<Item = &'a Run>,
+    now: &BTreeMap<i32, Option<ColumnKind>>,
+) -> Result<BTreeMap<i32, Option<ColumnKind>>> {
+    let (mut present, mut older) = (Vec::new(), Vec::new());
+    for Run { opened, .. } in makers {
+        let kinds = numbers(&opened.columns);
+        match applied::by(records, opened.table, opened.seq)?.pop().map(|it| it.recipe) {
+            Some(recipe) if !recipe.has_present_meaning() => older.push((recipe, kinds)),
+            recipe => present.push((recipe.unwrap_or_default(), kinds)),
+        }
+    }
+    for (old, kinds) in &mut older {
+        if !present.iter().any(|(new, _)| is_one_function(&old.digest, &new.digest)) {
+            for (id, kind) in kinds.iter_mut() {
+                let doubt = now.get(id).copied().flatten();
+                *kind = kind.or(doubt.filter(|it| *it == ColumnKind::PaddedDigits));
+            }
+        }
+        for (new, known) in &present {
+            let is_same = is_one_function(&old.digest, &new.digest);
+            let holds = |it: &ColumnKind| {
+                is_same || old.dialect == Dialect::Trino && *it == ColumnKind::Bigint
+            };
+            for (id, kind) in kinds.iter_mut() {
+                *kind = kind.or(known.get(id).copied().flatten().filter(holds));
+            }
+        }
+    }
+    let mut shared = BTreeMap::new();
+    for (id, kind) in present.into_iter().chain(older).flat_map(|it| it.1) {
+        let so_far = shared.entry(id).or_insert(kind);
+        *so_far = mixed(*so_far, kind);
+    }
+    Ok(shared)
 }
 
 /// Puts a target's columns in the order of these `names`, on the word of its last standing run up to this `seq`.

@@ -11,7 +11,7 @@ use crate::commands::unchanged;
 use crate::state::records::Jobs;
 use crate::state::store::Typed;
 use crate::state::txn::Txn;
-use crate::state::writers::Act;
+use crate::state::writers::{Act, Recipe};
 use crate::state::{keys, load};
 
 const BUNDLES_PER_PAGE: usize = 1000;
@@ -51,16 +51,17 @@ fn unchanged_sources(txn: &Txn, id: &RunId) -> Result<Vec<TablePin>> {
 
 pub fn take_meaning(txn: &mut Txn, id: &RunId) -> Result<()> {
     let (run, _) = load::run_and_progress(txn, id)?;
+    let raise = |it: &mut Recipe| it.meaning = it.meaning.max(it.dialect.resumed_meaning());
     let key = keys::writer(run.opened.table, run.opened.seq);
     if let Some(mut writer) = txn.find(&key)?
         && let Act::Function(recipe) = &mut writer.act
     {
-        recipe.meaning = recipe.dialect.meaning();
+        raise(recipe);
         txn.put(key, &writer);
     }
     let key = keys::remake(run.opened.table, run.opened.seq);
     if let Some(mut remake) = txn.find(&key)? {
-        remake.steps.iter_mut().for_each(|(_, it)| it.meaning = it.dialect.meaning());
+        remake.steps.iter_mut().for_each(|(_, it)| raise(it));
         txn.put(key, &remake);
     }
     Ok(())

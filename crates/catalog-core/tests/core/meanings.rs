@@ -62,13 +62,14 @@ fn a_stopped_rerun_of_the_same_function_is_marked_only_under_a_new_meaning() {
 #[test]
 fn a_run_of_sql_with_a_new_meaning_marks_the_blocks_that_keep_the_old_one() {
     for format in 1..=5 {
-        for (is_changed, bundle) in [(true, 0), (true, 3), (false, 0), (false, 3)] {
+        for (was_finished, bundle) in [(true, 0), (true, 3), (false, 0), (false, 3)] {
             let mut catalog = Harness::new();
             catalog.import("logs", &[0, 1, 2, 3]).unwrap();
             catalog.derive("bug", "logs", "swaps", 0..3);
             catalog.derive("other", "logs", "swaps", 2..3);
             catalog.as_in_format(format);
-            if !is_changed {
+            // Its rows have been compared, but its columns still lack the present marks.
+            if !was_finished {
                 let passed = Call::TakeMeaning { run: id("bug") };
                 assert_eq!(catalog.call(passed), Ok(CallAnswer::MeaningTaken));
             }
@@ -76,7 +77,7 @@ fn a_run_of_sql_with_a_new_meaning_marks_the_blocks_that_keep_the_old_one() {
             assert_eq!(catalog.land("part", bundle), committed(7));
             catalog.close("part");
             let mark = mark(if bundle == 0 { "1000:2000" } else { "0:2000" }, "bug");
-            assert_eq!(catalog.stale("swaps"), Vec::from_iter(is_changed.then_some(mark)));
+            assert_eq!(catalog.stale("swaps"), [mark]);
             catalog.derive("reader", "swaps", "volume", 0..3);
             catalog.redo("rest", of("part"), "logs", 0..2).unwrap();
             assert_eq!(catalog.stale("swaps"), NONE);

@@ -11,6 +11,7 @@ mod indexes;
 mod lineage;
 mod listings;
 mod meanings;
+mod padded_digits;
 mod pages;
 mod patches;
 mod paths;
@@ -18,6 +19,7 @@ mod per_bundle;
 mod provenance;
 mod replacements;
 mod replayed_arms;
+mod same_rows;
 mod staged_successors;
 mod successors;
 mod summaries;
@@ -78,4 +80,5 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("guessed-rounds", "witnessed/", forks::of_doubts),
     Migration::new("retired-stages", "table/", staged_successors::of_retained),
     Migration::new("purged-stages", "successor/", staged_successors::of_purged),
+    Migration::new("padded-digits", "run/", padded_digits::of_run),
 ];

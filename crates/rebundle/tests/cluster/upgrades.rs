@@ -1,5 +1,6 @@
 //! What a release stored opens whole in every later one. `formats/make.py` says what is in it.
 
+mod meanings;
 mod midway;
 mod pipeline;
 

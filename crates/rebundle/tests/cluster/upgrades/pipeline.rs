@@ -17,7 +17,7 @@ fn rows(blocks: Range<i64>, n: i64) -> Vec<(i64, i64)> {
 }
 
 /// How many bundles a refresh of the table computes.
-fn refresh(cluster: &Cluster, table: &str) -> u64 {
+pub(super) fn refresh(cluster: &Cluster, table: &str) -> u64 {
     let bundles = || {
         let runs = cluster.json::<Vec<RunStatus>>("runs").into_iter();
         runs.filter(|it| it.table.to_string() == table).map(|it| it.counts.total).sum::<u64>()

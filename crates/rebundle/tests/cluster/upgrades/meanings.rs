@@ -1,0 +1,68 @@
+//! No table has the answers of two releases, or lacks the later one's marks. `formats/make_meanings.py` made the folder.
+
+use rebundle_testkit::{Cluster, Output};
+
+use super::pipeline::refresh;
+use super::unpack;
+
+fn upgraded() -> Cluster {
+    Cluster::start_in(unpack("meanings-8"), "")
+}
+
+fn query(cluster: &Cluster, sql: &str) -> Output {
+    cluster.run(&format!("query --csv --dialect trino \"{sql}\""))
+}
+
+fn assert_divides_as_integers(cluster: &Cluster, table: &str) {
+    let halves =
+        query(cluster, &format!("select distinct n, n / 2 as half from {table} order by 1"));
+    assert_eq!(halves.exits(0).stdout, "n,half\n1,0\n2,1\n3,1\n");
+}
+
+#[test]
+fn the_first_refresh_computes_all_bundles_unless_their_rows_are_proven_the_same() {
+    let cluster = upgraded();
+    cluster.ok("import logs files/2 --append");
+    for (table, bundles, values) in [
+        ("amounts", 3, "1000000000000000001"),
+        ("first_label", 3, "bridged"),
+        ("labelled", 1, "bridged\nstablecoin"),
+    ] {
+        assert_eq!(refresh(&cluster, table), bundles, "{table}");
+        let found = query(&cluster, &format!("select distinct x from {table} order by 1"));
+        assert_eq!(found.exits(0).stdout, format!("x\n{values}\n"));
+    }
+}
+
+#[test]
+fn digits_that_format_8_padded_are_not_read_as_hex() {
+    let cluster = upgraded();
+    let is_doubted = |table: &str| {
+        let cast = |it| {
+            cluster.run(&format!("query --csv \"select max(({it})::bigint) as n from {table}\""))
+        };
+        cast("x").says("may be a decimal or a hex number");
+        assert_eq!(cast("'+' || x").exits(0).stdout, "n\n18\n");
+    };
+    is_doubted("padded");
+}
+
+#[test]
+fn a_trino_refresh_across_the_upgrade_leaves_no_bundle_without_marks() {
+    let cluster = upgraded();
+    cluster.ok("wait daily");
+    cluster.write("first.sql", "select * from unfinished");
+    cluster.ok("run first.sql --into reader --dialect trino");
+    cluster.ok("import late files/2 --append");
+    cluster.ok("refresh late --downstream");
+    assert_divides_as_integers(&cluster, "unfinished");
+    assert_divides_as_integers(&cluster, "reader");
+}
+
+#[test]
+fn frozen_bundles_take_the_marks_that_their_function_now_gives() {
+    let cluster = upgraded();
+    cluster.ok("import pruned files/2 --append");
+    assert_eq!(refresh(&cluster, "frozen"), 2);
+    assert_divides_as_integers(&cluster, "frozen");
+}
