@@ -11,7 +11,8 @@ use rebundle_model::row_sums::BlockSums;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{Listing, NO_BLOCK_COLUMN, TableVersion};
 use rebundle_model::{
-    BlockSet, BundleSet, Coverage, Problem, RunId, TableId, TableName, UserName, list_ranges,
+    BlockSet, BundleSet, Coverage, Problem, RunId, StageName, TableId, TableName, UserName,
+    list_ranges,
 };
 
 use crate::commands::{late_counts, pending_censuses, reservations, uploads};
@@ -255,7 +256,11 @@ pub fn publish(
     if !allow_shrink {
         half_rewritten::refuse_to_publish(txn, &table)?;
     }
-    if let Some(mut replaced) = load::find_table(txn, &name)? {
+    let replaced = load::find_table(txn, &name)?;
+    if replaced.is_some() || StageName::around(from).is_some() {
+        frozen::refuse_moving_rows(txn, &table)?;
+    }
+    if let Some(mut replaced) = replaced {
         if matches!(replaced.kind, TableKind::Imported(_)) {
             return Err(is_source(&name));
         }

@@ -128,12 +128,15 @@ impl Plan {
         let mut rivals = txn.all(keys::writers_after(self.table.id, RunSeq(0)))?;
         let read = rivals.iter().flat_map(Writer::inputs).map(|it| it.id).unique();
         let pruned: Vec<_> = read.map(|it| pruned::kept_from(txn, it)).try_collect()?;
+        let is_pruned = pruned.iter().any(|it| *it > 0);
         rivals.retain(|it| it.bundles.intersects(&self.concerns));
         let (subject, plan) = (("undo", own.clone(), rivals.len(), pruned), self.clone());
-        long_read(txn, self.concerns.len(), subject, move |records| plan.check_each(records, &own))
+        long_read(txn, self.concerns.len(), subject, move |records| {
+            plan.check_each(records, &own, is_pruned)
+        })
     }
 
-    fn check_each(&self, records: &dyn Records, own: &Writer) -> Result<()> {
+    fn check_each(&self, records: &dyn Records, own: &Writer, is_pruned: bool) -> Result<()> {
         let history = History::load(records, self.table.id)?.with(own.clone());
         let (mut first, mut stuck, in_flight) = (None, Vec::new(), VecDeque::new());
         let makers = Makers::default();
@@ -166,6 +169,10 @@ impl Plan {
             }
         }
         let Some(mut first) = first else {
+            if is_pruned {
+                let left = present.others(&summaries::every_bundle().difference(&self.concerns))?;
+                frozen::refuse_claim(&left, &history, &self.cannot)?;
+            }
             let due = Rows { bases: history.bases(&held), history, held, ..present };
             return frozen::refuse_undo(&frozen, &due, &self.cannot);
         };

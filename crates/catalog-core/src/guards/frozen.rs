@@ -1,9 +1,13 @@
 //! A [frozen](crate::lineage::ends::pruned) bundle is never removed, nor given rows of earlier input, since no
-//! refresh could mend that.
+//! refresh could mend that. Nor does a command leave a table with frozen bundles that a refresh would have to make.
 
 use rebundle_model::{BundleSet, Problem, TableName, list_ranges};
 
-use crate::lineage::ends::pruned::Frozen;
+use crate::lineage::drift;
+use crate::lineage::ends::pruned::{self, Frozen, functions};
+use crate::lineage::history::History;
+use crate::lineage::pinned::Pinned;
+use crate::lineage::recipes;
 use crate::lineage::rows::Rows;
 use crate::lineage::sets::united;
 use crate::state::marks::MarkMap;
@@ -66,11 +70,64 @@ impl Setback {
 /// For an undo that would put the `due` rows in the place of the `frozen` ones.
 pub(crate) fn refuse_undo(frozen: &[Frozen], due: &Rows, cannot: &str) -> Result<()> {
     let Some(it) = Setback::of(frozen, due)? else { return Ok(()) };
-    let (name, keep_from) = (&due.table.name, it.keep_from);
-    Err(it.refusal(cannot).hint(format!(
+    Err(it.refusal(cannot).hint(in_place(&due.table.name, it.keep_from)))
+}
+
+fn in_place(name: &TableName, keep_from: u64) -> String {
+    format!(
         "nothing was changed; run the function that you want, which reaches the blocks from \
          {keep_from} on. To change earlier ones, run one that reads `{name}` itself on `--blocks :{keep_from}`"
-    )))
+    )
+}
+
+/// For an undo that leaves these `rows` as they are, and after which the table has that `history`. It may bring back
+/// a run that is meant for bundles which a refresh has made since.
+pub(crate) fn refuse_claim(rows: &Rows, history: &History, cannot: &str) -> Result<()> {
+    let records = rows.records;
+    for Frozen { import, keep_from, bundles, .. } in Frozen::among(rows)? {
+        let owed = |history| {
+            let recipes = recipes::of(records, history)?;
+            functions::owed(records, (history, &rows.bases), &recipes, &bundles)
+        };
+        let already = united(owed(&rows.history)?.values());
+        for (run, its) in owed(history)? {
+            let (its, run) = (its.difference(&already), &history.get(run).run);
+            if !its.is_empty() {
+                return Err(Problem::conflict(format!(
+                    "{cannot}: blocks {} would be due for the function of run `{run}`, and `{}` has \
+                     been pruned before block {keep_from}, so no refresh could make them again",
+                    list_ranges(its.ranges()),
+                    import.name
+                ))
+                .hint(in_place(&rows.table.name, keep_from)));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// For a `table` that is to go into production, where it would have stopped the pruning.
+pub(crate) fn refuse_moving_rows(records: &dyn Records, table: &Table) -> Result<()> {
+    if !drift::has_moving_rows(records, table)? {
+        return Ok(());
+    }
+    for Frozen { import, bundles, .. } in Frozen::among(&Rows::present(records, table)?)? {
+        if pruned::has_moving_rows(&Pinned::now(records, table), &bundles)? {
+            return Err(Problem::conflict(format!(
+                "`{}` cannot be published: later blocks may move its rows of blocks {}, which have \
+                 been pruned from `{}`, so no refresh could make them again",
+                table.name,
+                list_ranges(bundles.ranges()),
+                import.name
+            ))
+            .hint(format!(
+                "`rebundle restore {0}` undoes its changes one by one, back to the pruning. Or let the \
+                 function read a table that has all blocks of `{0}`",
+                import.name
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn between(records: &dyn Records, new: &Table, old: &Table) -> Result<Option<Setback>> {

@@ -283,7 +283,7 @@ impl Newcomer<'_> {
                     .iter()
                     .find(|it| it.run == *seq)
             {
-                return Err(own.refusal(history, &table.name));
+                return Err(own.refusal(rows)?);
             }
         }
         Ok(())

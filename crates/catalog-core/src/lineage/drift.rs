@@ -105,6 +105,11 @@ pub(crate) fn has_moving_rows_in(table: &Pinned, bundles: &BundleSet) -> Result<
     Ok(of_table(table, bundles)?.iter().any(|it| it.rows > Drift::Falls))
 }
 
+/// Likewise, but not for rows that are only older than proofs.
+pub(crate) fn has_failed_proof_in(table: &Pinned, bundles: &BundleSet) -> Result<bool> {
+    Ok(table.made(bundles)?.iter().flat_map(|it| &it.0.proven).any(|it| it.rows > Drift::Falls))
+}
+
 impl Input<'_> {
     /// Where the imports end that were read whole for it, or that are behind it if it is read whole itself.
     fn ends(&self) -> Result<Vec<(TableId, u64)>> {

@@ -7,15 +7,18 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use rebundle_model::api::runs::Redo;
-use rebundle_model::{BundleSet, Problem, RunSeq, TableName, list_ranges};
+use rebundle_model::{BundleSet, Problem, RunSeq, list_ranges};
 
 use self::moved::can_move_rows;
 pub(crate) use self::moved::refuse_to_leave_behind;
 use crate::lineage::ancestry::Runs;
 use crate::lineage::applied::Applied;
+use crate::lineage::ends::pruned;
+use crate::lineage::ends::pruned::functions::Spared;
 use crate::lineage::history::History;
 use crate::lineage::reach;
 use crate::lineage::rows::Rows;
+use crate::lineage::stale::Sources;
 use crate::lineage::whole::unwritten;
 use crate::state::ancestry::unite;
 use crate::state::load;
@@ -76,23 +79,36 @@ impl Leftover {
         history.undoer(self.run).is_none() && history.recipe(self.run).is_update
     }
 
-    pub fn refusal(&self, history: &History, name: &TableName) -> Problem {
-        let (blocks, run) = (list_ranges(self.bundles.ranges()), &history.get(self.run).run);
-        let can_resume =
-            matches!(self.cause, Cause::Unreplaced | Cause::Lacking { can_resume: true, .. });
-        let hint = match history.undoer(self.run) {
-            Some(_) => format!("roll `{run}` back again, or run a function over those `--blocks`"),
-            None if !can_resume => {
-                format!("finish it with `rebundle refresh {name}`")
-            }
-            None => format!(
-                "finish it with `rebundle resume {run}` or a new run over those `--blocks`, or undo \
-                 it with `rebundle rollback {run}`"
-            ),
+    pub fn refusal(&self, rows: &Rows) -> Result<Problem> {
+        let (name, blocks) = (&rows.table.name, list_ranges(self.bundles.ranges()));
+        let reason = self.reason(&rows.history);
+        Ok(Problem::conflict(format!("`{name}` is half rewritten in blocks {blocks}: {reason}"))
+            .hint(self.way_on(rows)?))
+    }
+
+    /// A resume does nothing for a run that is done or closed, and no function of a pruned import reaches frozen bundles.
+    fn way_on(&self, rows @ Rows { records, table, history, .. }: &Rows) -> Result<String> {
+        let (name, id) = (&table.name, &history.get(self.run).run);
+        let is_frozen = !history.recipe(self.run).is_update
+            && pruned::made_from(&Sources::new(*records), &rows.applied()?)?
+                .intersects(&self.bundles);
+        let rerun = match is_frozen {
+            true => "a new run without `--blocks`, which leaves the pruned ones as they are",
+            false => "a new run over those `--blocks`",
         };
-        let reason = self.reason(history);
-        Problem::conflict(format!("`{name}` is half rewritten in blocks {blocks}: {reason}"))
-            .hint(hint)
+        if history.undoer(self.run).is_some() {
+            return Ok(format!("roll `{id}` back again, or run a function over those `--blocks`"));
+        }
+        let (run, progress) = load::run_and_progress(*records, id)?;
+        let has_stopped = progress.settled < run.bundles.len()
+            && matches!(self.cause, Cause::Unreplaced | Cause::Lacking { can_resume: true, .. });
+        let undo = format!("or undo it with `rebundle rollback {id}`");
+        Ok(match (has_stopped, progress.closed) {
+            (true, false) => format!("finish it with `rebundle resume {id}` or {rerun}, {undo}"),
+            (true, true) => format!("finish it with {rerun}, {undo}"),
+            (false, _) if is_frozen => format!("finish it with {rerun}"),
+            (false, _) => format!("finish it with `rebundle refresh {name}`"),
+        })
     }
 }
 
@@ -133,11 +149,30 @@ pub(crate) fn leftovers(
         let is_mixed = |basis: &[RunSeq]| {
             !basis.iter().filter(|it| history.age(**it) < writer.seq).all(is_alike)
         };
+        let bundles = bundles.difference(&given_up(records, history, writer.seq)?);
         found.push(Leftover::new(writer.seq, bases.bundles(&bundles, is_mixed)));
     }
     found.extend(claimed::leftovers(rows)?);
     found.extend(moved::leftovers(rows)?);
     found.retain(|it| !it.bundles.is_empty());
+    Ok(found)
+}
+
+/// The frozen bundles that a later rerun, which is done, asked for and left as they are. Nothing else could take
+/// the place of this `run` there.
+fn given_up(records: &dyn Records, history: &History, run: RunSeq) -> Result<BundleSet> {
+    let mut found = BundleSet::default();
+    let later = history.standing().filter(|it| history.age(it.0.seq) > run && !it.1.is_update);
+    for (writer, recipe) in later.filter(|_| !history.recipe(run).is_update) {
+        let Some(asked) = &recipe.asked else { continue };
+        let spared = Spared::by(records, recipe)?.frozen.intersection(&asked.blocks);
+        if !spared.is_empty() {
+            let (run, progress) = load::run_and_progress(records, &writer.run)?;
+            if progress.settled == run.bundles.len() {
+                found = found.union(&spared);
+            }
+        }
+    }
     Ok(found)
 }
 
@@ -200,7 +235,7 @@ pub(crate) fn older_meanings(history: &History, applied: &[Applied], due: &[RunS
 pub(crate) fn refuse_to_publish(records: &dyn Records, table: &Table) -> Result<()> {
     let rows = Rows::present(records, table)?;
     match leftovers(&rows)?.first() {
-        Some(it) => Err(it.refusal(&rows.history, &table.name).hint(
+        Some(it) => Err(it.refusal(&rows)?.hint(
             "run a function over those `--blocks`, or pass `--allow-shrink` to publish it as it is",
         )),
         None => unwritten::refuse_to_publish(&rows),

@@ -168,7 +168,7 @@ pub(crate) fn input(records: &dyn Records, pin: &TablePin, request: &Open) -> Re
             is_update && it.is_of_an_update(&rows.history) || ahead_of.contains(&it.run)
         };
         let found = half_rewritten::leftovers(&rows)?.into_iter().find(|it| !is_excused(it));
-        Ok(found.map(|it| it.refusal(&rows.history, &source.name)).map_or(Ok(rows), Err))
+        Ok(found.map(|it| it.refusal(&rows)).transpose()?.map_or(Ok(rows), Err))
     };
     let Ok(rows) = read(pin.version)? else {
         return Err(read(source.version)?.err().unwrap_or(Problem::outdated(&pin.name)));

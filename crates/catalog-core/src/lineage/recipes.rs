@@ -14,12 +14,13 @@ use rangemap::RangeMap;
 use rebundle_model::refresh::Choice;
 use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BundleSet, RunSeq};
 
+use crate::lineage::ends::pruned::functions::Spared;
 use crate::lineage::history::History;
 use crate::lineage::likeness::Likeness;
 use crate::lineage::reach;
 pub(crate) use crate::lineage::sets::onwards;
 use crate::lineage::sets::{covered, grouped, spans};
-use crate::state::marks::overlap;
+use crate::state::marks::{marked, overlap};
 use crate::state::store::Typed;
 use crate::state::summaries::Extent;
 use crate::state::writers::{Recipe, Writer, hashes, is_one_build, is_one_function};
@@ -64,6 +65,8 @@ struct Standing<'a> {
     replaced: BundleSet,
     /// Those that a refresh gave its function before an older run stood. That run cannot write them.
     filled: BundleSet,
+    /// As in [`Spared`].
+    thawed: BundleSet,
 }
 
 pub(crate) fn of(records: &dyn Records, history: &History) -> Result<Recipes> {
@@ -99,6 +102,7 @@ pub(crate) fn without(
     for run in &runs {
         choices.peeking_take_while(|it| it.after < run.writer.seq).for_each(|it| claims.choose(it));
         claims.take(run);
+        claims.build_on_what_was_read(run, &runs);
     }
     choices.for_each(|it| claims.choose(it));
     let unfinished = runs.iter().filter(|it| !it.is_finished()).map(|it| it.writer.seq);
@@ -121,7 +125,8 @@ fn standing<'a>(
             if !recipe.is_update {
                 overwritten.clone_from(&replaced);
             }
-            runs.push(Standing { writer, recipe, wrote, replaced, filled: BundleSet::default() });
+            let (filled, thawed) = (BundleSet::default(), Spared::by(records, recipe)?.thawed);
+            runs.push(Standing { writer, recipe, wrote, replaced, filled, thawed });
         }
     }
     runs.reverse();
@@ -208,6 +213,23 @@ impl<'a> Claims<'a> {
             self.patched = self.patched.union(&asked);
         }
         (self.wrote, self.end) = (self.wrote.union(wrote), self.end.max(last));
+    }
+
+    /// A fix claims the frozen bundles that it spares, and gets them if their blocks come back. But an `update` of
+    /// those was written for the rows that they had, and may be that very fix.
+    fn build_on_what_was_read(&mut self, update: &Standing, runs: &[Standing]) {
+        let history = self.history;
+        for fix in runs.iter().filter(|it| update.recipe.is_update && !it.thawed.is_empty()) {
+            let (seq, bundles) = (fix.writer.seq, update.wrote.intersection(&fix.thawed));
+            let bases = history.bases_of(marked(&bundles, update.writer.seq));
+            for (blocks, basis) in bases.within(0..u64::MAX) {
+                let read = basis.iter().map(|it| history.age(*it)).collect_vec();
+                if !read.contains(&seq) && read.iter().all(|it| history.undoer(*it).is_none()) {
+                    let claimed = self.within(&blocks).filter(|it| it.1.contains(&seq));
+                    self.recipes.extend(claimed.map(|it| (it.0, read.clone())).collect_vec());
+                }
+            }
+        }
     }
 
     /// With the patches that adjoin it, a run may reach the end, as if those had come after it.

@@ -1,12 +1,17 @@
 //! A pruning beside other work.
 
-use rebundle_catalog_core::{Edit, Result, plan_declaration};
+use rebundle_catalog_core::{Edit, Result, plan_declaration, refresh};
+use rebundle_model::UnixMillis;
 use rebundle_model::declarations::Declare;
 
 use crate::harness::{Harness, columns, committed, id};
 
 fn plan(catalog: &Harness) -> Result<Edit> {
-    let request = Declare { keep_from: Some(1000), ..Declare::default() };
+    plan_from(catalog, 1000)
+}
+
+fn plan_from(catalog: &Harness, block: u64) -> Result<Edit> {
+    let request = Declare { keep_from: Some(block), ..Declare::default() };
     plan_declaration(&catalog.state, id("logs"), request)
 }
 
@@ -33,4 +38,27 @@ fn a_pruning_waits_for_an_undo_even_if_that_opens_after_its_plan() {
     }
     catalog.edit(plan(&catalog).unwrap()).unwrap();
     assert_eq!(catalog.table("logs").totals.files, 1);
+}
+
+#[test]
+fn a_table_that_ends_before_a_pruning_without_a_record_is_due_there() {
+    let mut catalog = Harness::new();
+    catalog.import("logs", &[0, 1, 2, 3]).unwrap();
+    let open = catalog.submit("first", "swaps", 0..1, columns(), &["logs"]);
+    catalog.try_open(&open).unwrap();
+    let commit = catalog.stage("first.0.0", 10);
+    assert_eq!(catalog.commit(&commit), committed(10));
+    catalog.close("first");
+    catalog.edit(Edit::Drop(id("swaps"))).unwrap();
+    catalog.edit(plan_from(&catalog, 2000).unwrap()).unwrap();
+    // As format 8 left it.
+    let record = format!("in/{}/pruned", catalog.table("logs").id);
+    catalog.state.records.remove(&record).unwrap();
+    catalog.restart();
+    catalog.edit(plan_from(&catalog, 3000).unwrap()).unwrap();
+    let (name, data_bucket) = (id("swaps"), String::new());
+    catalog.edit(Edit::Restore { name, other: None, data_bucket }).unwrap();
+    let stale = refresh::stale(&catalog.state, &id("swaps"), UnixMillis::default()).unwrap();
+    assert_eq!((stale[0].start, stale[0].end), (1000, 3000));
+    assert_eq!(stale[0].cause, "it is due, but the source `logs` has been pruned");
 }

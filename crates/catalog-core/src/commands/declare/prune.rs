@@ -12,9 +12,11 @@ use rebundle_model::{BUNDLE_BLOCKS, BlockRange, BlockSet, Problem, TableName, li
 
 use crate::commands::requests::Edit;
 use crate::commands::tables::{self, PagedImport};
+use crate::lineage::ends::pruned::functions;
 use crate::lineage::ends::{Heights, LowerChain, pruned};
 use crate::lineage::history::History;
 use crate::lineage::pinned::Pinned;
+use crate::lineage::rows::Rows;
 use crate::lineage::sets::{blocks_before, onwards};
 use crate::lineage::{coverage, drift, inputs, recipes};
 use crate::state::censuses::Stamps;
@@ -58,7 +60,8 @@ pub(crate) fn plan(records: &dyn Records, name: TableName, request: Declare) -> 
     let blocks = listing.coverage().blocks.intersection(&going);
     let readers = readers(records, (&table, from), &blocks)?;
     let blocks = blocks.union(&earlier.blocks.intersection(&gone));
-    let pruned = Pruned { blocks, marks: Marks::of(&last) };
+    let recorded_from = earlier.recorded_from.min(before);
+    let pruned = Pruned { blocks, marks: Marks::of(&last), recorded_from };
     listing.prune(from);
     let stamps = Stamps::load(records, table.id, table.version)?.within(&listing.covered);
     let marks = Marks::of(&marks::within(&marks, &listing.covered));
@@ -161,6 +164,7 @@ fn readers(
                 refuse_if_awaited(records, (import, &claimed), (&table, &steps))?;
             }
         }
+        refuse_beside_a_rerun(&Rows::present(records, &table)?, (import, is_import), going)?;
         readers.push(table);
     }
     Ok(readers)
@@ -228,6 +232,39 @@ fn refuse_if_awaited(
             "import what is missing, and `rebundle refresh {name} --downstream`. If an import has no \
              rows there, repeat its last append with `--blocks {first}`{or}"
         )));
+    }
+    Ok(())
+}
+
+/// A rerun writes the bundles that it has pinned, pruned or not. Those that a refresh has made beside it get its
+/// function only after its end, from the import as it is then.
+fn refuse_beside_a_rerun(
+    Rows { records, table, history, bases, .. }: &Rows,
+    (import, is_import): (&Table, impl Fn(&Input) -> bool),
+    going: &BlockSet,
+) -> Result<()> {
+    for (writer, recipe) in history.standing().filter(|it| it.1.inputs.iter().any(&is_import)) {
+        let Some(beside) = bases.made_beside().get(&writer.seq) else { continue };
+        let mut due = beside.intersection(&going.bundles());
+        if let Some(asked) = recipe.asked.as_ref().filter(|_| !recipe.is_at_tip) {
+            due = due.intersection(&asked.blocks);
+        }
+        let due = functions::lacking(*records, (history, bases), writer.seq, &due)?;
+        let Some(first) = due.ranges().first() else { continue };
+        let (run, progress) = load::run_and_progress(*records, &writer.run)?;
+        if !progress.closed && progress.settled < run.bundles.len() {
+            let (id, blocks) = (&writer.run, list_ranges(due.ranges()));
+            return Err(Problem::conflict(format!(
+                "`{}` cannot be pruned yet: blocks {blocks} of `{}` are to get the function of run \
+                 `{id}`, which has not finished",
+                import.name, table.name
+            ))
+            .hint(format!(
+                "`rebundle wait {id}`, and prune again. If it has stopped, resume it, or give it up \
+                 with `rebundle close {id}`{}",
+                or_up_to(*records, import, first.start)?
+            )));
+        }
     }
     Ok(())
 }

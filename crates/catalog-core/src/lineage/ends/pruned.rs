@@ -3,14 +3,17 @@
 //! That follows from what each bundle read and from the import's `keep_from`. So it ends with a restore of the
 //! import, or once the bundle is made from another.
 
+pub(crate) mod functions;
+
 use itertools::Itertools;
 use rebundle_model::{BundleSet, Problem, TableId};
 
 use super::{Heights, LowerChain, Source, Target};
 use crate::lineage::applied::Applied;
+use crate::lineage::drift;
 use crate::lineage::pinned::Pinned;
 use crate::lineage::rows::Rows;
-use crate::lineage::sets::{try_united, united};
+use crate::lineage::sets::{onwards, try_united, united};
 use crate::lineage::stale::{self, Sources};
 use crate::state::load;
 use crate::state::marks::Input;
@@ -90,6 +93,20 @@ fn pruned_since(sources: &Sources, input: &Input) -> Result<BundleSet> {
         return Ok(pruned);
     }
     Ok(pruned.intersection(&input.bundles()).intersection(&BundleSet::covering([input.read()])))
+}
+
+/// By its bundles from the `first_kept` block on, if it has any. Of frozen ones, an earlier release may have recorded
+/// no proof, and no refresh adds one.
+pub(crate) fn moves_rows_from(table: &Pinned, first_kept: u64) -> Result<bool> {
+    let all = table.blocks()?.bundles();
+    let later = all.intersection(&onwards(first_kept));
+    drift::has_moving_rows_in(table, if later.is_empty() { &all } else { &later })
+}
+
+/// Whether later blocks of what it reads whole may take rows from these `frozen` bundles, and no fix has ended that.
+pub(crate) fn has_moving_rows(table: &Pinned, frozen: &BundleSet) -> Result<bool> {
+    let Some(last) = frozen.ranges().last() else { return Ok(false) };
+    Ok(drift::has_failed_proof_in(table, frozen)? && moves_rows_from(table, last.end)?)
 }
 
 pub(super) fn refuse_to_read_whole(Pinned { records, table, .. }: &Pinned) -> Result<()> {

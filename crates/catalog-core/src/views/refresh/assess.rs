@@ -61,6 +61,8 @@ pub(super) struct Assessment {
     pub clock: Option<UnixMillis>,
     /// For each recipe, its arms and their spans.
     pub ends: BTreeMap<Vec<RunSeq>, Ends>,
+    /// The bundles that it claims and cannot write, since a source has been pruned.
+    pub kept: BundleSet,
     /// The bundles that it lacks rows of, where a source has been pruned.
     unmade: BundleSet,
     pub stranded: Option<Stranded>,
@@ -203,7 +205,7 @@ impl<'a> Assessor<'a> {
             found.note(cause, &bundles.difference(&found.stale));
             found.stale = found.stale.union(&bundles);
         }
-        Ok(found)
+        Ok(Assessment { kept, ..found })
     }
 
     /// Notes what the inputs of a recipe will add to a table that `has` these blocks, or may change.
@@ -266,7 +268,8 @@ impl<'a> Assessor<'a> {
         let runs = recipe.iter().filter_map(|it| node.history.recipe(*it).pruned_until);
         let (blocks, asked_from) =
             (ends.pruned().intersection(&bundles.into()), runs.max().unwrap_or(0));
-        let unwritable = Unwritable { blocks, asked_from, sources: &bundled };
+        let skips_gaps = node.skips_gaps(recipe);
+        let unwritable = Unwritable { blocks, asked_from, skips_gaps, sources: &bundled };
         found.unmade = found.unmade.union(&unwritable.unmade(records, node)?);
         let (reach, mut skipped) = (reach(&ends), BlockSet::default());
         let Growth { sound, gaps, mut later } = Growth::of(&reach, &bundles.into());

@@ -98,13 +98,10 @@ pub(super) fn of(
         let ahead_of = company.runs.values().copied().collect();
         let remaking =
             Remaking { table: table.id, premise, at, steps, may_trail: false, beside, ahead_of };
+        // The sources show the hashes of its fresh bundles, but no longer those of frozen ones.
+        let others = held.difference(&bundles.difference(stale).difference(&found.kept));
         for (checks, its) in planner.by_checks(recipe, bundles.intersection(due), &for_meaning)? {
-            passes.push(planner.pass(
-                recipe,
-                [its, held.difference(&bundles.difference(stale))],
-                checks,
-                remaking.clone(),
-            )?);
+            passes.push(planner.pass(recipe, [its, others.clone()], checks, remaking.clone())?);
         }
     }
     Ok(passes)

@@ -3,15 +3,16 @@
 //! They block their table. A pruning that would leave any is refused, so they come only of what happens later.
 
 use itertools::Itertools;
-use rebundle_model::{BlockSet, BundleSet, Problem, TableName, list_ranges};
+use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, RunId, TableName, list_ranges};
 
 use super::assess::{Assessor, Growth};
 use super::graph::Node;
 use crate::lineage::applied::Applied;
+use crate::lineage::ends::pruned::functions;
 use crate::lineage::ends::{Heights, Source, pruned};
 use crate::lineage::pinned::Pinned;
-use crate::lineage::sets::{blocks_before, onwards, united};
-use crate::lineage::{drift, retracted, stale};
+use crate::lineage::sets::{blocks_before, united};
+use crate::lineage::{retracted, stale};
 use crate::state::marks;
 use crate::state::pruned::Pruned;
 use crate::state::records::Dependence;
@@ -27,9 +28,11 @@ pub(crate) struct Stranded {
     reason: Reason,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 enum Reason {
     Unmade,
+    /// That run claims them, and they have older functions' rows.
+    Unfixed(RunId),
     Outdated,
     Retracted,
     Moved,
@@ -44,8 +47,11 @@ impl Stranded {
     /// What is wrong with the table.
     pub fn flaw(&self) -> String {
         let (table, blocks) = (&self.table, list_ranges(self.bundles.ranges()));
-        match self.reason {
+        match &self.reason {
             Reason::Unmade => format!("`{table}` lacks rows of blocks {blocks}"),
+            Reason::Unfixed(run) => {
+                format!("`{table}` lacks the function of run `{run}` in blocks {blocks}")
+            }
             Reason::Outdated => {
                 format!("`{table}` has rows of an earlier `{}` in blocks {blocks}", self.import)
             }
@@ -58,6 +64,10 @@ impl Stranded {
         let import = &self.import;
         let rerun = match self.reason {
             Reason::Unmade => "To go on without those rows, run the table's function again",
+            Reason::Unfixed(_) => {
+                "To keep those rows as they are, run the table's function again. If that run was \
+                 an update, run it on those `--blocks`"
+            }
             Reason::Outdated | Reason::Retracted | Reason::Moved => {
                 "Or write a new table, which has only the later blocks"
             }
@@ -77,6 +87,7 @@ pub(super) struct Unwritable<'a> {
     pub blocks: BlockSet,
     /// Those before this one had been pruned when its function was run, and so were not asked for.
     pub asked_from: u64,
+    pub skips_gaps: bool,
     /// All that it reads by the bundle.
     pub sources: &'a [Source],
 }
@@ -88,9 +99,15 @@ impl Unwritable<'_> {
             return Ok(BundleSet::default());
         }
         let (mut had, mut heights) = (Vec::new(), Vec::new());
+        // Without a record, the import is taken to have had all that the table has not passed over.
+        let start = node.has.hull().map(|it| if self.skips_gaps { it.end } else { it.start });
         for Source { pin, blocks } in self.sources {
-            let gone = blocks_before(pruned::kept_from(records, pin.0)?);
-            had.push(blocks.union(&Pruned::load(records, pin.0)?.blocks.intersection(&gone)));
+            let (from, record) =
+                (pruned::kept_from(records, pin.0)?, Pruned::load(records, pin.0)?);
+            let end = record.recorded_from.min(from);
+            let unrecorded = start.filter(|it| *it < end).map(|start| BlockRange { start, end });
+            let gone = record.blocks.intersection(&blocks_before(from));
+            had.push(blocks.union(&gone).union(&unrecorded.into_iter().collect()));
             heights.push(Heights::of(&Pinned::load(records, *pin)?)?);
         }
         let asked = self.blocks.difference(&blocks_before(self.asked_from));
@@ -117,8 +134,8 @@ impl Assessor<'_> {
             let (table, import) = (node.table.name.clone(), import.clone());
             (!bundles.is_empty()).then_some(Stranded { table, import, bundles, reason })
         };
-        let mut read = stale::direct(node.table.id, applied);
-        read.retain(|it| !it.is_whole);
+        let (whole, read): (Vec<_>, Vec<_>) =
+            stale::direct(node.table.id, applied).into_iter().partition(|it| it.is_whole);
         for &(from, import) in &imports {
             let last = Pruned::load(records, import.id)?.marks.map();
             let recorded = marks::bundles_of(&last).intersection(&blocks_before(from).bundles());
@@ -133,6 +150,24 @@ impl Assessor<'_> {
             }
         }
         let (mut sources, mut changed) = (self.sources(records), [Vec::new(), Vec::new()]);
+        let (name, rows) = (&highest.name, (&node.history, &node.bases));
+        if let Some((run, bundles)) =
+            functions::owed(records, rows, &node.recipes, kept)?.pop_last()
+        {
+            return Ok(stranded(name, bundles, Reason::Unfixed(node.history.get(run).run.clone())));
+        }
+        if !whole.is_empty() && pruned::has_moving_rows(&Pinned::now(records, &node.table), kept)? {
+            let mut moved = BundleSet::default();
+            for it in whole.iter().map(|it| it.within(kept)).filter(|it| !it.bundles.is_empty()) {
+                let source = node.source(&it.input).map(|it| &self.assessed[&it.id]);
+                let is_stale = source.is_some_and(|it| !it.stale.is_empty());
+                let changed = if is_stale { it.bundles } else { sources.changed_since(&it)? };
+                moved = moved.union(&changed);
+            }
+            if !moved.is_empty() {
+                return Ok(stranded(name, moved, Reason::Moved));
+            }
+        }
         for it in read.iter().map(|it| it.within(kept)).filter(|it| !it.bundles.is_empty()) {
             let Dependence { bundles, input, .. } = &it;
             let Some(source) = node.source(input) else { continue };
@@ -141,10 +176,10 @@ impl Assessor<'_> {
                 .push(sources.changed_since(&it)?.union(&stale));
         }
         let [in_tables, in_imports] = changed.map(united);
-        let (changed, name) = (in_tables.union(&in_imports), &highest.name);
+        let changed = in_tables.union(&in_imports);
         if changed.is_empty() {
             return Ok(stranded(name, unmade.clone(), Reason::Unmade));
-        } else if has_moving_rows(records, node, until)? {
+        } else if pruned::moves_rows_from(&Pinned::now(records, &node.table), until)? {
             return Ok(stranded(name, changed, Reason::Moved));
         }
         let mut orphaned = BlockSet::default();
@@ -160,13 +195,4 @@ impl Assessor<'_> {
         Ok(stranded(name, orphaned.bundles(), Reason::Retracted)
             .or_else(|| stranded(name, unmade.clone(), Reason::Unmade)))
     }
-}
-
-/// By its bundles from the `first_kept` block on, if it has any. Of frozen ones, an earlier release may have recorded
-/// no proof, and no refresh adds one.
-fn has_moving_rows(records: &dyn Records, node: &Node, first_kept: u64) -> Result<bool> {
-    let all = node.has.bundles();
-    let later = all.intersection(&onwards(first_kept));
-    let judged = if later.is_empty() { all } else { later };
-    drift::has_moving_rows_in(&Pinned::now(records, &node.table), &judged)
 }

@@ -70,6 +70,67 @@ fn new_blocks_get_the_standing_function_at_once_and_the_fix_before_its_run_exits
 }
 
 #[test]
+fn a_pruning_waits_for_a_rerun_only_in_the_bundles_that_were_made_beside_it() {
+    let (cluster, gate) = with_a_rerun(2);
+    append(&cluster, "numbers", 2500, 3300);
+    cluster.ok(DAILY);
+    let prune = || cluster.run("declare numbers --keep-from 3000");
+    prune().exits(2).says("2000:3000 of `a`").says("`rebundle wait fix`").says("--keep-from 2000`");
+    cluster.ok("declare numbers --keep-from 2000");
+    let _open = gate.open();
+    cluster.ok("wait fix");
+    prune().exits(0);
+    assert_eq!(cluster.numbers("a"), rows(3300, 0, |_| 3));
+}
+
+#[test]
+fn a_rerun_that_is_done_is_not_offered_for_a_resume_and_holds_a_pruning_up_until_a_refresh() {
+    let (cluster, gate) = with_a_rerun(2);
+    append(&cluster, "numbers", 2500, 3300);
+    cluster.ok("refresh a --id daily");
+    cluster.ok("cancel daily");
+    assert_ne!(cluster.run("wait daily").code, 0);
+    let _open = gate.open();
+    cluster.until("fix", "it is done", |it| it.state == RunState::Done);
+    let refusal = cluster.run("run b.sql --into c --blocks 2000:3000");
+    assert!(!refusal.exits(2).says("`rebundle refresh a`").stderr.contains("resume"));
+    cluster.run("declare numbers --keep-from 3000").exits(2).says("function of run `fix`");
+    cluster.ok("refresh a");
+    cluster.ok("declare numbers --keep-from 3000");
+    cluster.ok("run b.sql --into c");
+    assert_eq!(cluster.numbers("c"), rows(3300, 1, |_| 3));
+}
+
+#[test]
+fn a_closed_rerun_is_not_offered_for_a_resume_and_a_new_run_ends_it_though_it_left_frozen_bundles()
+{
+    for is_pruned in [false, true] {
+        let (cluster, gate) = with_a_rerun(0);
+        let _open = cluster.with_workers_paused(|| {
+            cluster.ok("cancel fix");
+            cluster.until("fix", "it has ended", |it| it.state.has_ended());
+            gate.open()
+        });
+        let read = || cluster.run("run b.sql --into c");
+        read().exits(2).says("`rebundle resume fix`");
+        is_pruned.then(|| cluster.ok("declare numbers --keep-from 1000"));
+        cluster.ok("close fix");
+        let way_on = if is_pruned { "without `--blocks`" } else { "over those `--blocks`" };
+        eventually("the catalog has closed it", || {
+            let refusal = read();
+            let said = &refusal.exits(2).says(way_on).stderr;
+            (!said.contains("resume")).then_some(()).ok_or(said.clone())
+        });
+        cluster.write("mended.sql", "select block_number, n * 3 as n from numbers");
+        let blocks = if is_pruned { "" } else { "--blocks 0:1000" };
+        cluster.ok(&format!("run mended.sql --into a {blocks}"));
+        read().exits(0);
+        let times = |it| if is_pruned && it < 1000 { 2 } else { 3 };
+        assert_eq!(cluster.numbers("c"), rows(2500, 1, times));
+    }
+}
+
+#[test]
 fn a_cancel_ends_no_other_refresh_and_the_work_stops_with_the_last() {
     const ALL: [&str; 3] = ["first", "second", "third"];
     for cancelled in [&["first", "second"][..], &["third", "first", "second"]] {

@@ -1,6 +1,7 @@
 //! `declare --keep-from`: an import loses its earlier blocks, and tables keep theirs.
 
 mod frozen;
+mod functions;
 mod readers;
 
 use std::ops::Range;

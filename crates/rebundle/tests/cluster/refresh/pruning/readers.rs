@@ -174,6 +174,60 @@ fn no_import_is_pruned_beneath_rows_that_move() {
     cluster.ok("declare logs --keep-from 1000");
 }
 
+#[test]
+fn rows_that_move_are_not_staged_past_a_pruning_and_block_a_table_that_comes_back_with_them() {
+    const UNSPENT: &str = "select block_number, n from logs where n not in (select n from spent)";
+    for (away, back) in [("drop t", "restore t"), ("run copy.sql --into t --id c", "rollback c")] {
+        let cluster = logs("", &[0..1000, 1000..2000]);
+        grow(&cluster, "spent", 0..2000, PLUS + 5000);
+        std::fs::create_dir(cluster.path("p")).unwrap();
+        cluster.write("p/staged.sql", UNSPENT);
+        cluster.write("copy.sql", COPY);
+        cluster.ok("apply p --stage pr");
+        run(&cluster, "t", UNSPENT, "").exits(0);
+        cluster.ok(away);
+        cluster.ok("declare logs --keep-from 1000");
+        let publish = cluster.run("publish --stage pr");
+        assert_ne!(publish.says("may move its rows of blocks 0:1000").code, 0);
+        cluster.ok(back);
+
+        grow(&cluster, "logs", 2000..3000, PLUS);
+        grow(&cluster, "spent", 2000..3000, PLUS - 2000 + 500);
+        cluster.run("refresh t").exits(1).says("may have moved in blocks 0:1000");
+        assert_eq!(stale(&cluster, "t")[0].0, 0);
+        (0..2).for_each(|_| drop(cluster.ok("restore logs")));
+        grow(&cluster, "logs", 2000..3000, PLUS);
+        cluster.ok("refresh t");
+        cluster.ok("publish --stage pr");
+        for table in ["t", "staged"] {
+            assert_rows(&cluster, table, &[(0..500, PLUS), (1500..3000, PLUS)]);
+        }
+    }
+}
+
+#[test]
+fn a_new_hash_is_compared_with_those_of_frozen_bundles() {
+    let cluster = Cluster::start("");
+    let append = |start: i64, hashed: &str| {
+        let end = start + 1000;
+        let query = format!(
+            "select b as block_number, 0 as transaction_index, sha256(cast({hashed} as varchar)) \
+             as transaction_hash from range({start}, {end}) r(b)"
+        );
+        write_query(&cluster, &format!("in/txs__{start}_to_{}", end - 1), &query);
+        cluster.ok("import txs in");
+    };
+    (0..2).for_each(|it| append(it * 1000, "b"));
+    let function = "select block_number, transaction_hash from txs";
+    run(&cluster, "t", function, "--unique transaction_hash").exits(0);
+    cluster.ok("declare txs --keep-from 1000");
+    append(2000, "b");
+    cluster.ok("refresh t");
+    append(3000, "case when b = 3500 then 500 else b end");
+    cluster.run("refresh t").exits(1).says("has in another bundle");
+    assert_eq!(super::rows_of(&cluster, "t"), 3000);
+}
+
 /// Like those that 0.7.0 made and 0.8.0 froze, these bundles have no proof that their rows stay.
 #[test]
 fn frozen_bundles_without_a_proof_block_a_table_only_while_its_later_rows_may_move() {
