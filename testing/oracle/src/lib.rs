@@ -5,7 +5,7 @@
 //! - `judge` knows the true chain. It asks that no row is lost or doubled, that neither a repair
 //!   nor a refusal changes one, and that nothing is refused unless a rule names it.
 //! - `player` also types the declarations that refusals print, and tries again.
-//! - `refreshes` has histories and a judge of its own, on the same product.
+//! - `refreshes` and `prunings` have histories and judges of their own, on the same product.
 //! - `forks` has those of reorgs, and `projects` those of applies and stages, on real processes.
 
 mod drivers;
@@ -13,6 +13,7 @@ pub mod forks;
 mod judge;
 mod player;
 pub mod projects;
+pub mod prunings;
 pub mod refreshes;
 mod scenes;
 mod script;

@@ -3,7 +3,10 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 use rebundle_catalog_core::{Sabotage, Sabotaged};
-use rebundle_oracle::refreshes::{FIRST_SEED_BESIDE_RERUNS, FIRST_SEED_WITH_REORGS, play, shrunk};
+use rebundle_oracle::prunings;
+use rebundle_oracle::refreshes::{
+    FIRST_SEED_BESIDE_RERUNS, FIRST_SEED_WITH_REORGS, Played, play, shrunk,
+};
 
 /// `REBUNDLE_REFRESH_SEEDS=A:B` plays others.
 fn seeds() -> Range<u64> {
@@ -60,6 +63,18 @@ fn an_update_gives_no_recipe_to_rows_that_have_lost_theirs() {
     play_all([FIRST_SEED_BESIDE_RERUNS + 5428].into_par_iter());
 }
 
+#[test]
+fn a_pruning_leaves_each_bundle_the_rows_that_its_user_was_promised() {
+    let all: Vec<_> = seeds().into_par_iter().map(|seed| (seed, prunings::play(seed))).collect();
+    let failed = Vec::from_iter(all.iter().filter(|it| it.1.violation.is_some()));
+    let causes = failed.iter().map(|(seed, it)| format!("{seed}: {:?}\n", it.violation));
+    if let Some((seed, shortest)) = failed.iter().min_by_key(|it| it.1.commands.len()) {
+        panic!("{}\nseed {seed}:\n{}", String::from_iter(causes), shortest.commands);
+    }
+    let scenes = count_scenes(&all);
+    assert!(scenes.len() > 5 && scenes.values().all(|it| *it > 0), "{scenes:#?}");
+}
+
 /// Gives the count of each scene.
 fn play_all(seeds: impl ParallelIterator<Item = u64>) -> BTreeMap<&'static str, u64> {
     let all: Vec<_> = seeds.map(|seed| (seed, play(seed, Sabotaged(None)))).collect();
@@ -73,6 +88,10 @@ fn play_all(seeds: impl ParallelIterator<Item = u64>) -> BTreeMap<&'static str, 
         "seeds {failed:?}{}",
         String::from_iter(failed.iter().take(5).map(show))
     );
+    count_scenes(&all)
+}
+
+fn count_scenes(all: &[(u64, Played)]) -> BTreeMap<&'static str, u64> {
     let mut scenes = BTreeMap::<_, u64>::new();
     for (scene, count) in all.iter().flat_map(|(_, it)| &it.scenes) {
         *scenes.entry(*scene).or_default() += count;

@@ -41,6 +41,19 @@ pub struct Played {
     pub scenes: BTreeMap<&'static str, u64>,
 }
 
+impl Played {
+    /// A panic of the `game` is its violation.
+    pub(crate) fn of(game: impl FnOnce(&mut Self)) -> Self {
+        let mut played = Self { commands: String::new(), violation: None, scenes: BTreeMap::new() };
+        let verdict = catch_unwind(AssertUnwindSafe(|| game(&mut played)));
+        let text = |panic: Box<dyn std::any::Any + Send>| {
+            let text = panic.downcast_ref::<&str>().map(ToString::to_string);
+            text.or(panic.downcast_ref().cloned()).unwrap_or_default()
+        };
+        Self { violation: verdict.err().map(text), ..played }
+    }
+}
+
 /// Rows, and the runs of a recipe that gave them.
 type Making = (Rc<[Row]>, Vec<String>);
 
@@ -77,20 +90,11 @@ pub fn shrunk(seed: u64, sabotaged: Sabotaged) -> Played {
 
 fn play_moves(seed: u64, sabotaged: Sabotaged, moves: &[Move]) -> Played {
     let chain = Chain::new(seed, [Density { max_step: 30, max_rows: 2, is_keyed: true }; 2]);
-    let mut played = Played { commands: String::new(), violation: None, scenes: BTreeMap::new() };
-    let verdict = catch_unwind(AssertUnwindSafe(|| {
+    Played::of(|played| {
         let (product, (model, tables, imports, owners, makings)) =
             (InProcess::start(sabotaged, &chain), Default::default());
-        let mut game = Game {
-            product,
-            model,
-            tables,
-            imports,
-            chain_end: 0,
-            owners,
-            makings,
-            played: &mut played,
-        };
+        let mut game =
+            Game { product, model, tables, imports, chain_end: 0, owners, makings, played };
         for next in moves {
             match next {
                 Move::Command(step) => game.command(step),
@@ -98,12 +102,7 @@ fn play_moves(seed: u64, sabotaged: Sabotaged, moves: &[Move]) -> Played {
                 Move::Beside(beside) => game.beside(beside),
             }
         }
-    }));
-    let text = |panic: Box<dyn std::any::Any + Send>| {
-        let text = panic.downcast_ref::<&str>().map(ToString::to_string);
-        text.or(panic.downcast_ref().cloned()).unwrap_or_default()
-    };
-    Played { violation: verdict.err().map(text), ..played }
+    })
 }
 
 /// Those of the ranges of blocks in a message.
