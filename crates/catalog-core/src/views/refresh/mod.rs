@@ -172,7 +172,7 @@ pub fn survey(records: &dyn Records, mut question: PlanQuestion) -> Result<Vec<S
         }
         let left = half_rewritten::leftovers(rows)?;
         if let Some(first) = left.first().filter(|_| plan.due == 0) {
-            refusals.insert(plan.id, first.refusal(history, &plan.name));
+            refusals.insert(plan.id, first.refusal(rows)?);
         }
         let left = left
             .into_iter()
