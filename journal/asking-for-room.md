@@ -17,6 +17,9 @@ its freed pages and looks again. So the same rule serves a window, a list and a 
 | Letting the thread that watches memory stop the function | It cannot interrupt one call, which may touch gigabytes |
 | Wrapping DataFusion's accumulators, as distinct values were | A wrapper does not know when the values that it gave have been let go of, or that one is about to be copied to every row |
 
+**Wrong guesses.** A group was first checked whenever it grew. The sort below it still held memory then, so a `string_agg` that had always fitted was refused. It is now checked where the group ends.
+A list's own size was first believed, but it counts a whole buffer for each slice of it, so a frame of 300 rows seemed to take gigabytes.
+
 A hash table's doubling is foreseen from its last: it comes at twice the entries, and takes four times the last growth.
 
 For large pages, to decompress one whole and keep it on scratch would have needed no code for each codec. But it leaves the peak of one page, which is twice its size.

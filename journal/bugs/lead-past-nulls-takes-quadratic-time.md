@@ -11,3 +11,5 @@
 **Test:** `lead_past_a_long_run_of_nulls_holds_none_of_its_rows`, `lead_finds_its_value_past_any_run_of_nulls`
 
 **Cost:** Such a partition is written to scratch once.
+
+**Still open:** `nth_value`, and `first_value` over a frame to the end, also search a run of nulls for each row, though far faster: 5 s for a million.

@@ -14,4 +14,4 @@ which packs its values as it goes, so the last two shapes now fit. A distinct co
 **Test:** `a_window_whose_lists_do_not_fit_fails_before_its_slot_is_killed`, `a_group_whose_list_could_not_be_copied_fails_before_its_slot_is_killed`,
 `frames_of_a_million_narrow_rows_fit` and `a_distinct_count_beside_a_last_value_spills`
 
-**Cost:** A list or median near the limit may be refused its first try, and then takes the slower second. `query` has no limit on a window's distinct values, where it had one of 9 GiB.
+**Cost:** A `string_agg` of 120 MB, which just fitted a default slot, may now be refused. `query` has no limit on a window's distinct values, where it had one of 9 GiB.

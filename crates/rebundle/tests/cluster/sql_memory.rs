@@ -272,6 +272,7 @@ fn a_window_whose_lists_do_not_fit_fails_before_its_slot_is_killed() {
     let calls = [
         "cardinality(array_agg(n) over ())",
         "cardinality(array_agg(n) over (order by n))",
+        "cardinality(array_agg(data) over (order by n rows 20000 preceding))",
         "length(string_agg(data, ',') over (partition by n / 9000))",
         "length(string_agg(data, ',') over (partition by n / 9000 order by n))",
     ];
@@ -280,9 +281,23 @@ fn a_window_whose_lists_do_not_fit_fails_before_its_slot_is_killed() {
 
 #[test]
 fn a_group_whose_list_could_not_be_copied_fails_before_its_slot_is_killed() {
-    let cluster = with_rows_on("512MiB", 125_000, 1024);
+    let cluster = with_rows_on("512MiB", 115_000, 1024);
     let call = "length(string_agg(distinct data, ','))";
     assert_too_large(&cluster, &[call], "group by 1", "a group's values and their copies");
+    let early = "group by 1, n / 114000";
+    assert_too_large(&cluster, &[call], early, "raise `--slot-memory`");
+}
+
+/// Each item of such a list is a slice of buffers that have all rows' bytes.
+#[test]
+fn short_lists_are_not_charged_for_their_partitions_other_rows() {
+    let rows = 2000;
+    let cluster = with_rows(rows, 32);
+    cluster.write("wide.sql", "select *, repeat(data, if(n = 1999, 100000, 1)) as input from t");
+    cluster.ok("run wide.sql --into wide");
+    let lists = "array_agg(input) over (order by n rows 99 preceding)";
+    let sql = format!("select block_number, cardinality({lists}) as x from wide");
+    assert_total(&cluster, &sql, 100 * rows - 99 * 50);
 }
 
 #[test]

@@ -18,19 +18,19 @@ use datafusion::physical_expr::window::{
     AggregateWindowExpr, PlainAggregateWindowExpr, SlidingAggregateWindowExpr, WindowExpr,
 };
 use itertools::Itertools;
-use rebundle_columnar::{Scale, weight};
+use rebundle_columnar::{Scale, unpinned, weight};
 
 use crate::sql::operators::unspilled::{HARMLESS_BYTES, copies, fit};
 
 const KEPT: &str = "the values that a window's aggregate keeps";
-const GIVEN: &str = "the values that a window gives its rows";
+pub const GIVEN: &str = "the values that a window gives its rows";
 /// So many values are made into an array, or go into a set, at a time.
 const STEP_ROWS: usize = 8192;
 /// To measure a state may take a pass over it, so that waits for this many rows, and for a part more.
 const UNMEASURED_ROWS: usize = 256;
 const UNMEASURED_PART: usize = 16;
-/// A state may not know its own size. It takes at least this much for each row that it keeps.
-const LEAST_ROW_BYTES: usize = 8;
+/// What a state may take for each row, beside its value.
+const ROW_BYTES: usize = size_of::<ScalarValue>();
 
 /// A window function that is an aggregate.
 #[derive(Clone, Copy)]
@@ -79,6 +79,11 @@ pub struct Kept {
     copies: usize,
     /// If it keeps distinct values.
     set: Option<Set>,
+    /// Those that it has now.
+    rows: usize,
+    /// All that it was ever given.
+    given_rows: usize,
+    given_bytes: usize,
     /// The rows to come before it is measured again.
     due: usize,
 }
@@ -113,9 +118,15 @@ impl Kept {
     pub fn new(Framed { window, aggregate }: Framed) -> Result<Self> {
         let is_counted = aggregate.fun().name() == "count";
         let set = aggregate.is_distinct().then(|| Set { is_counted, ..Set::default() });
-        // Any other state is copied when it grows.
-        let copies = copies(aggregate).max(usize::from(set.is_none()));
-        Ok(Self { state: window.get_accumulator()?, copies, set, due: UNMEASURED_ROWS })
+        Ok(Self {
+            state: window.get_accumulator()?,
+            copies: copies(aggregate),
+            set,
+            rows: 0,
+            given_rows: 0,
+            given_bytes: 0,
+            due: UNMEASURED_ROWS,
+        })
     }
 
     pub fn size(&self) -> usize {
@@ -129,43 +140,60 @@ impl Kept {
         for start in rows.clone().step_by(step) {
             let end = rows.end.min(start + step);
             self.state.update_batch(&arguments.of(start..end)?)?;
-            self.watch(end - start, has + end - rows.start)?;
+            (self.rows, self.given_rows) = (has + end - rows.start, self.given_rows + end - start);
+            self.given_bytes += weight(&arguments.values, start..end, Scale::Memory);
+            self.watch(end - start)?;
         }
         Ok(())
     }
 
-    /// It has just been given so many `new` rows, and has so many in `all`.
-    fn watch(&mut self, new: usize, all: usize) -> Result<()> {
+    /// A list's own size counts all of each buffer that it has a slice of, however often.
+    fn bytes(&self) -> usize {
+        let own = self.state.size();
+        let most = self.rows * (self.given_bytes / self.given_rows.max(1) + ROW_BYTES);
+        if self.set.is_some() { own } else { own.min(most) }
+    }
+
+    /// It has just been given so many `new` rows.
+    fn watch(&mut self, new: usize) -> Result<()> {
         self.due = self.due.saturating_sub(new);
         if self.due > 0 {
             return Ok(());
         }
-        let (bytes, mut table) = (self.state.size(), 0);
-        self.due = UNMEASURED_ROWS.max(all / UNMEASURED_PART);
-        if let Some(set) = &mut self.set {
-            let entries = match set.is_counted {
-                true => i64::try_from(self.state.evaluate()?)? as usize,
-                false => all,
-            };
-            self.due = UNMEASURED_ROWS.max(entries / UNMEASURED_PART);
-            table = set.next_table(entries, bytes, self.due + new);
-        }
-        fit(KEPT, bytes.max(all * LEAST_ROW_BYTES), table.max(bytes * self.copies))
+        let (bytes, slots) = (self.bytes(), self.rows * ROW_BYTES);
+        let entries = match &self.set {
+            Some(set) if set.is_counted => i64::try_from(self.state.evaluate()?)? as usize,
+            _ => self.rows,
+        };
+        self.due = UNMEASURED_ROWS.max(entries / UNMEASURED_PART);
+        let growth = match &mut self.set {
+            Some(set) => set.next_table(entries, bytes, self.due + new),
+            // A list of values is copied when it grows, though not the bytes behind those.
+            None => bytes.min(slots),
+        };
+        // Not every state knows its size.
+        fit(KEPT, bytes.max(slots), growth.max(bytes * self.copies))
     }
 
     pub fn value(&mut self) -> Result<ScalarValue> {
-        let bytes = self.state.size();
-        fit(KEPT, bytes, bytes * self.copies)?;
+        if self.copies > 0 {
+            let bytes = self.bytes();
+            fit(KEPT, bytes, bytes * self.copies)?;
+        }
         self.state.evaluate()
     }
 }
 
 /// The same `value` for so many `rows`.
 pub fn repeated(value: &ScalarValue, rows: usize) -> Result<ArrayRef> {
-    if !value.data_type().is_primitive() {
+    if !value.data_type().is_nested() {
         fit(GIVEN, 0, weight(&[value.to_array()?], 0..1, Scale::Shared) * rows)?;
+        return value.to_array_of_size(rows);
     }
-    value.to_array_of_size(rows)
+    // Otherwise whoever keeps the rows would copy the bytes behind each one's views.
+    let tight = [unpinned(&value.to_array()?)];
+    fit(GIVEN, 0, weight(&tight, 0..1, Scale::Shared) * rows)?;
+    ScalarValue::try_from_array(&tight[0], 0)?.to_array_of_size(rows)
 }
 
 /// Values of consecutive rows, which are to be one array.
@@ -256,7 +284,7 @@ impl Frames {
             values.push(value);
             state.last_calculated_index += 1;
             if values.len() == STEP_ROWS || bytes >= HARMLESS_BYTES {
-                given.push(ScalarValue::iter_to_array(values.drain(..))?)?;
+                given.push(unpinned(&ScalarValue::iter_to_array(values.drain(..))?))?;
                 bytes = 0;
             }
         }
@@ -265,7 +293,7 @@ impl Frames {
             last.start = last.end.saturating_sub(1);
         }
         if !values.is_empty() {
-            given.push(ScalarValue::iter_to_array(values)?)?;
+            given.push(unpinned(&ScalarValue::iter_to_array(values)?))?;
         }
         if !given.arrays.is_empty() {
             state.out_col = given.joined()?;

@@ -17,15 +17,17 @@ use datafusion::physical_expr::window::{
 };
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use rebundle_columnar::unpinned;
+use rebundle_columnar::{Scale, unpinned, weight};
 
-use super::frames::{Framed, Frames};
+use super::frames::{Framed, Frames, GIVEN};
 use super::kernels::{condition, picks_in_frames, standard};
 use super::totals::{Total, lists};
 use super::{Pass, Windows, of_partition, run_on};
 use crate::batches::{assemble, unpin, visible_bytes};
 use crate::sql::operators::bounded::{Rows, scratch};
 use crate::sql::operators::unspilled::fit;
+
+const FRAME: &str = "the rows of a window's frame";
 
 pub struct Long {
     first_row: RecordBatch,
@@ -142,7 +144,10 @@ impl Long {
         if passed > 0 {
             self.moving().for_each(|state| state.prune_state(passed));
             let rows = &mut self.frames[0].record_batch;
-            *rows = unpin(rows.slice(passed, held - passed))?;
+            *rows = rows.slice(passed, held - passed);
+            let bytes = visible_bytes(rows);
+            fit(FRAME, bytes, bytes)?;
+            *rows = unpin(rows.clone())?;
         }
         Ok(())
     }
@@ -161,9 +166,9 @@ impl Long {
         let rows = rows.expect("it has been read before");
         let values = self.functions.iter_mut().map(|function| match function {
             Function::Total(total) => total.values(&rows),
-            Function::Framed(frames) => Ok(take_front(&mut frames.state.out_col, count)),
-            Function::Moving(states) => Ok(take_front(&mut states[0].state.out_col, count)),
-            Function::AtOnce(values) => Ok(take_front(values, count)),
+            Function::Framed(frames) => take_front(&mut frames.state.out_col, count),
+            Function::Moving(states) => take_front(&mut states[0].state.out_col, count),
+            Function::AtOnce(values) => take_front(values, count),
         });
         let columns = rows.columns().iter().cloned().map(Ok).chain(values).try_collect()?;
         Ok(Some(assemble(&windows.output, columns, count)?))
@@ -188,11 +193,15 @@ fn narrowed(rows: &RecordBatch, used: &HashSet<usize>) -> Result<RecordBatch> {
     Ok(RecordBatch::try_from_iter_with_nullable(columns.chain([last]))?)
 }
 
-fn take_front(values: &mut ArrayRef, rows: usize) -> ArrayRef {
+fn take_front(values: &mut ArrayRef, rows: usize) -> Result<ArrayRef> {
+    if rows < values.len() {
+        let copied = 0..values.len().min(2 * rows);
+        fit(GIVEN, 0, weight(std::slice::from_ref(values), copied, Scale::Memory))?;
+    }
     let (front, rest) = (values.slice(0, rows), values.slice(rows, values.len() - rows));
     // Copying many for each batch that is taken would cost more than it frees.
     *values = if rest.len() <= rows { unpinned(&rest) } else { rest };
-    unpinned(&front)
+    Ok(unpinned(&front))
 }
 
 /// Whether a row's value may wait for any number of later rows, which tie with it.
@@ -261,8 +270,10 @@ impl Pass {
                 Source::Input(batches) => batches.iter().map(visible_bytes).sum(),
                 Source::Scratch { .. } => 0,
             };
-            // The frame is copied whenever it grows.
-            fit("the rows of a window's frame", frame_bytes + waiting, frame_bytes)?;
+            // The frame is copied whenever it grows, but for the bytes behind its views.
+            let frame = &long.frames[0].record_batch;
+            let copied = weight(frame.columns(), 0..frame.num_rows(), Scale::Shared);
+            fit(FRAME, frame_bytes + waiting, copied)?;
         }
     }
 
