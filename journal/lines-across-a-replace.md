@@ -11,12 +11,9 @@ The same commands lose data if the second version has placeholders and the third
 | Compare the run's output instead of refusing | A proof, but no edit can pass it |
 | Keep the line where the rows' sums are equal | A proof for moves, edits and publishes alike. By itself, it leaves the black box's case |
 | Also keep it where only columns with one value throughout differ, and count those changes | Built first. It [lost rows](bugs/spoilt-constant-passes-for-a-label.md) to a flag that turned null, and to any mistake in a bundle of one row |
-| Take no labels, and have users declare `--stamps` | No guess would permit anything. But the black-box test's workload would have to change |
-| **Keep it where only labels differ, while the import has given up the table's** | Chosen |
+| Keep it where only *labels* differ, while the import has given up the table's | Built second. A label was a column with one text in all old rows and another in all new ones. A table [took a placeholder](bugs/wrong-text-passes-for-a-label.md) from a stale source |
+| **Keep it where the sums are equal, but for the columns that users declare as `--stamps`** | Chosen. No guess permits anything. The black-box test now declares the column with each import's name |
 
-A *label* is a column with one text in all the old rows that are compared, and another in all the new. A census lists the labels that its bundle has given up, and one that comes back begins a new line.
-A later label stands for an earlier one only while the import is still in their line. So a table gives up only a text that its import no longer has, and never goes back to an earlier one. A source with an earlier label than its import is still behind it.
-
-What remains: if a `--replace` gives such a column a wrong text and another gives it a third, a table can take the value between from a stale source. `stale` lists it, and a refresh mends it.
+Nothing in the rows tells `monday`, `tuesday`, `wednesday` from `ok`, `?`, `fine`. So only the user can say that a column does not matter.
 
 Blocks whose hashes have changed are left out of the comparison, as after a `--from-block`, and so are those that a partial bundle gains. Old files that cannot be read prove nothing, and begin a line as before.

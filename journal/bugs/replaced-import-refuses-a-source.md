@@ -6,8 +6,8 @@
 
 **Cause:** Every `--replace` began a new line of censuses in each bundle whose files changed, and counts prove nothing across lines.
 
-**Fix:** A `--replace` compares the sums of the old and new rows, and [keeps the line](../lines-across-a-replace.md) where they are equal, or differ only in a label.
+**Fix:** A `--replace` compares the sums of the old and new rows, and [keeps the line](../lines-across-a-replace.md) where they are equal, but for declared stamps.
 
 **Tests:** `imports/incomplete/replaced.rs`. The oracle now demands such runs. A test of two forks pinned the refusal, and lost that step.
 
-**Cost:** A `--replace` reads the old and new files of each bundle that keeps its counts, and twice if a label has changed. A lake's compaction still begins a line.
+**Cost:** A `--replace` reads the old and new files of each bundle that keeps its counts. A lake's compaction still begins a line.

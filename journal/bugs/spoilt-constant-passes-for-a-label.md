@@ -6,7 +6,7 @@
 
 **Cause:** Any column with one value in the changed bundles counted as a label, and any later label stood for an earlier one, whatever the import had now.
 
-**Fix:** A label is text, and never null. It stands for an earlier one only while the import has neither gone back to that nor changed other values.
+**Fix:** A label is text, and never null. It stands for an earlier one only while the import has neither gone back to that nor changed other values. Labels were [given up later](wrong-text-passes-for-a-label.md).
 
 **Test:** `a_source_with_a_spoilt_constant_that_its_import_has_mended_is_refused`.
 

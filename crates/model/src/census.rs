@@ -175,9 +175,6 @@ pub struct Census {
     /// How often blocks of its bundle had been retracted.
     #[serde(default)]
     pub retractions: usize,
-    /// The hashes of the [labels](crate::row_sums::Label) that its rows have had in its line, and given up.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub former_labels: Vec<u64>,
     /// Only if one of its files could be overwritten. What earlier releases recorded was no proof.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sums: Option<RowSums>,

@@ -9,7 +9,7 @@ use crate::census::Census;
 use crate::inspection::{Excerpt, Question};
 use crate::schema::SourceColumn;
 use crate::table::SourceFile;
-use crate::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId, BundleSet};
+use crate::{BUNDLE_BLOCKS, BlockRange, BlockSet, BundleId};
 
 /// Of the hashes of some blocks' rows. Neither the order of the rows nor their files matter.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -112,49 +112,6 @@ pub struct Summed {
     pub sums: BlockSums,
     /// The files that have been overwritten, deleted or damaged.
     pub unread: Vec<SourceFile>,
-    /// By column. They tell only if some columns were left out, since sums of whole rows may be recalled.
-    pub values: BTreeMap<String, Values>,
-}
-
-/// How many different values a column has in some rows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Values {
-    #[default]
-    None,
-    /// With its hash.
-    One(u64),
-    Several,
-}
-
-impl Values {
-    pub fn add(&mut self, hashes: &[u64]) {
-        *self = match (*self, hashes) {
-            (Self::Several, _) | (_, []) => return,
-            (Self::None, &[one, ..]) | (Self::One(one), _)
-                if hashes.iter().all(|it| *it == one) =>
-            {
-                Self::One(one)
-            }
-            (Self::None | Self::One(_), _) => Self::Several,
-        };
-    }
-}
-
-/// The bundles to which a `--replace` gives the rows that they had.
-#[derive(Clone, Debug, Default)]
-pub struct Sameness {
-    pub same: BundleSet,
-    /// But for the `labels`.
-    pub relabelled: BundleSet,
-    pub labels: Vec<Label>,
-}
-
-/// A column with one text in all old rows and another in all new rows, as an export's name has. Each is hashed with
-/// the column's name.
-#[derive(Clone, Copy, Debug)]
-pub struct Label {
-    pub old: u64,
-    pub new: u64,
 }
 
 impl Summed {
@@ -162,22 +119,6 @@ impl Summed {
     pub fn merge(&mut self, other: Self) {
         self.sums.add(&other.sums);
         self.unread.extend(other.unread);
-        for (column, its) in other.values {
-            let own = self.values.entry(column).or_default();
-            match its {
-                Values::None => {}
-                Values::One(hash) => own.add(&[hash]),
-                Values::Several => *own = Values::Several,
-            }
-        }
-    }
-
-    /// The hash of what all rows have in that `column`, unless that is null.
-    pub fn only_value(&self, column: &str) -> Option<u64> {
-        match self.values.get(column)? {
-            Values::None | Values::One(0) | Values::Several => None,
-            Values::One(hash) => Some(*hash),
-        }
     }
 }
 

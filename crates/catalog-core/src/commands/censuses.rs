@@ -8,7 +8,7 @@ use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::census::{BlockCounts, Census, Recount, RowCounts, Vouching};
-use rebundle_model::row_sums::{Recorded, Sameness};
+use rebundle_model::row_sums::Recorded;
 use rebundle_model::{BlockRange, BlockSet, BundleId, BundleSet, Coverage, Problem, TableId};
 
 use crate::lineage::coverage;
@@ -111,9 +111,8 @@ pub fn plan(
             });
             let narrow = narrow.difference(&vouching.whole);
             let sums = old.as_ref().and_then(|it| it.sums.clone());
-            let former_labels = old.as_ref().map(|it| it.former_labels.clone()).unwrap_or_default();
             let fresh = census(bundle, rows, &vouching, known);
-            let census = Census { retractions, former_labels, narrow, sums, ..fresh };
+            let census = Census { retractions, narrow, sums, ..fresh };
             if old.as_ref() != Some(&census) || rehashed.contains(bundle) {
                 changed.push(NewCensus { id, bundle, census, line });
             }
@@ -129,18 +128,9 @@ pub fn begin_lines(changed: &mut [NewCensus], bundles: &BundleSet) {
     changed.iter_mut().filter(|it| bundles.contains(it.bundle)).for_each(|it| it.line = None);
 }
 
-/// For a `--replace`. Only the bundles that are known to keep their rows keep their lines. A label that comes back
-/// shows that the one between was a mistake.
-pub fn replace_lines(changed: &mut [NewCensus], Sameness { same, relabelled, labels }: &Sameness) {
-    for NewCensus { bundle, census, line, .. } in changed {
-        let former = &mut census.former_labels;
-        if relabelled.contains(*bundle) && labels.iter().all(|it| !former.contains(&it.new)) {
-            former.extend(labels.iter().map(|it| it.old));
-        } else if !same.contains(*bundle) {
-            former.clear();
-            *line = None;
-        }
-    }
+/// For a `--replace`. Only the bundles that are known to have the `same` rows keep their lines.
+pub fn replace_lines(changed: &mut [NewCensus], same: &BundleSet) {
+    changed.iter_mut().filter(|it| !same.contains(it.bundle)).for_each(|it| it.line = None);
 }
 
 /// What vouched for a bundle says nothing of the export that has given it other `rows` since.

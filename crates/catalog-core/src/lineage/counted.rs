@@ -2,8 +2,7 @@
 //!
 //! Counts tell only where one has all rows of the other, as an import's next version must. That makes a *line* of
 //! censuses. A `--replace` by other rows or a lake's rewrite begins a new one, a restore takes censuses out of theirs, and a
-//! retraction takes blocks. Labels that a `--replace` gave stand for the earlier ones while the import stays in their line,
-//! and never the other way round.
+//! retraction takes blocks.
 
 use std::sync::LazyLock;
 
@@ -28,8 +27,6 @@ pub(crate) struct Counted {
     line: Option<(TableId, CensusId)>,
     /// The blocks that retractions may have given other rows since.
     changed: BlockSet,
-    /// The import is known to be in its line still, so it has none of its former labels.
-    has_later_labels: bool,
 }
 
 impl Counted {
@@ -50,22 +47,14 @@ impl Counted {
                 census: census?,
                 line: (!undone.contains(&id)).then(|| (import, line.unwrap_or(id))),
                 changed: since.iter().flat_map(|it| it.1.changed().ranges().to_vec()).collect(),
-                has_later_labels: false,
             })
         });
         Ok(each.collect())
     }
 
-    /// Lets its labels stand for the earlier ones, if the import's `present` state shows that those are given up.
-    pub fn heed(&mut self, present: &Self) {
-        self.has_later_labels = self.line == present.line;
-    }
-
     /// The blocks of its `bundle` in which the `other` may have a row that it lacks, but for reorgs.
     pub fn lacks(&self, bundle: BundleId, other: &Self) -> BlockSet {
-        let (own, its) = (&self.census.former_labels, &other.census.former_labels);
-        let has_labels = own == its || self.has_later_labels && own.starts_with(its);
-        let is_kin = self.line.is_some() && self.line == other.line && has_labels;
+        let is_kin = self.line.is_some() && self.line == other.line;
         if is_kin { &self.census } else { &NO_ROWS }.fewer_than(bundle, &other.census)
     }
 

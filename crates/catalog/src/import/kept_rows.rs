@@ -12,7 +12,7 @@ use rebundle_model::chains::ChainsByBundle;
 use rebundle_model::connection::KeyPair;
 use rebundle_model::inspection::{Excerpt, Question};
 use rebundle_model::inspection_link::Asker;
-use rebundle_model::row_sums::{BlockSums, FindRows, Missing, Recorded, Sameness, SumRows, Summed};
+use rebundle_model::row_sums::{BlockSums, FindRows, Missing, Recorded, SumRows, Summed};
 use rebundle_model::table::SourceFile;
 use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, ProblemKind};
 use rebundle_sources::kept_rows::{self, Change, Readers, Reorg};
@@ -66,13 +66,13 @@ pub async fn replace_lines(
     let recorded = &stored::read(&workers.0.state, find).await?;
     let counts = &censuses::next_counts(recorded, changed, &new.listing.covered);
     let change = Change { name: &table.name, old, new, recorded, counts, reorg: None };
-    let found = match change.sameness(&workers, forked).await {
+    let found = match change.same_bundles(&workers, forked).await {
         Ok(found) => found,
         Err(outage @ Problem { kind: ProblemKind::Unavailable, .. }) => return Err(outage),
         // The old files may be why it is replaced.
         Err(problem) => {
             tracing::warn!(%problem, "cannot compare an import's rows with those that it replaces");
-            Sameness::default()
+            BundleSet::default()
         }
     };
     censuses::replace_lines(changed, &found);

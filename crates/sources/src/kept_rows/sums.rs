@@ -9,7 +9,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::FieldRef;
 use itertools::Itertools;
 use rebundle_columnar::Input;
-use rebundle_model::row_sums::{BlockSums, RowSums, SumRows, Summed, Values};
+use rebundle_model::row_sums::{BlockSums, RowSums, SumRows, Summed};
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::{BlockRange, BlockSet, BundleId, Problem};
 
@@ -52,9 +52,7 @@ async fn of_file(question: &SumRows, input: &Input) -> Result<Summed, Problem> {
     read.retain(|it| it.name == excerpt.block_column || columns::find(columns, &it.name).is_some());
     let add = |batch: &RecordBatch, blocks: &[i64]| summing.add(batch, blocks);
     blocks::scan(input.clone(), read, &excerpt.block_column, excerpt.blocks.hull(), add).await?;
-    let names = summing.fields.iter().map(|it| it.0.name().clone());
-    let values = zip(names, take(&mut summing.seen)).collect();
-    Ok(Summed { sums: summing.finish(), values, unread: Vec::new() })
+    Ok(Summed { sums: summing.finish(), unread: Vec::new() })
 }
 
 /// Sums one file's rows, batch by batch.
@@ -65,8 +63,6 @@ pub(crate) struct Summing {
     singly_from: u64,
     /// That of the rows, and one for each field.
     found: BTreeMap<u64, (u64, Vec<u64>)>,
-    /// For each field.
-    seen: Vec<Values>,
 }
 
 impl Summing {
@@ -78,7 +74,6 @@ impl Summing {
         let schema = columns::schema(columns)?;
         let fields = schema.fields().iter().filter(|it| it.name() != block_column);
         Ok(Self {
-            seen: vec![Values::None; fields.clone().count()],
             fields: fields.map(|it| (it.clone(), apart.contains(it.name()))).collect(),
             wanted: BlockRange { start: 0, end: u64::MAX }.into(),
             singly_from: u64::MAX,
@@ -96,7 +91,7 @@ impl Summing {
     }
 
     pub fn add(&mut self, batch: &RecordBatch, blocks: &[i64]) -> Result<(), Problem> {
-        let Self { fields, wanted, singly_from, found, seen } = self;
+        let Self { fields, wanted, singly_from, found } = self;
         let values = fields.iter().map(|it| hashes::of_column(batch, &it.0));
         let values: Vec<_> = values.try_collect().map_err(|it| Problem::invalid(it.to_string()))?;
         let mut rows = vec![0; blocks.len()];
@@ -107,7 +102,6 @@ impl Summing {
             if !wanted.contains(block) {
                 continue;
             }
-            zip(&mut *seen, &values).for_each(|(seen, it)| seen.add(&it[run.clone()]));
             let rows = &mut rows[run.clone()];
             rows.iter_mut().for_each(|it| *it = mix(*it, block));
             let place =

@@ -48,6 +48,14 @@ impl Clients<'_> {
         }
     }
 
+    /// Each import of these has its own name in one column, and is otherwise the same.
+    pub(super) fn declare_stamps(&self) {
+        let logs = self.oracle.map(|_| (LOGS, "edition"));
+        for (source, column) in [(SOURCE, "run"), (SPARSE, "run")].into_iter().chain(logs) {
+            self.recorder.cluster.ok(&format!("declare {source} --stamps {column}"));
+        }
+    }
+
     pub fn import_steady(&self) {
         let label = self.recorder.fresh_name("import-");
         self.source.write(&self.recorder.cluster.path(&label), |_| &label);

@@ -109,6 +109,7 @@ impl<'a> Clients<'a> {
         let clients = Self { recorder, source, oracle, accepted, namesake };
         clients.import_everything();
         clients.declare_equal_sources();
+        clients.declare_stamps();
         clients
     }
 

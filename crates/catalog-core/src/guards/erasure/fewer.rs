@@ -66,15 +66,7 @@ impl Replacement {
         }
         let only = &[bundle].into_iter().collect();
         let count = |it: State| Counted::load(records, it, only).map(|mut it| it.remove(0));
-        let mut has =
-            own.map_or(Ok(Some(Counted::default())), |_| count((lag.import, &lag.stamps)))?;
-        if let Some(has) = has.as_mut().filter(|it| !it.census.former_labels.is_empty())
-            && let Some((import, stamps)) =
-                lag.present.as_ref().filter(|it| it.1.at(bundle).is_some())
-            && let Some(present) = count((*import, stamps))?
-        {
-            has.heed(&present);
-        }
+        let has = own.map_or(Ok(Some(Counted::default())), |_| count((lag.import, &lag.stamps)))?;
         let compared = |state: State, by: fn(&Counted, BundleId, &Counted) -> BlockSet| match state
             .1
             .at(bundle)

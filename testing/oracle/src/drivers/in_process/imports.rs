@@ -216,7 +216,10 @@ impl Destination for Importer<'_> {
             let recorded = &censuses::recorded(&self.cluster.borrow().records, known, &bundles)?;
             let counts = &censuses::next_counts(recorded, &new, &import.listing.covered);
             let change = Change { name: table, old, new: &import, recorded, counts, reorg: None };
-            censuses::replace_lines(&mut new, &change.sameness(self, &BlockSet::default()).await?);
+            censuses::replace_lines(
+                &mut new,
+                &change.same_bundles(self, &BlockSet::default()).await?,
+            );
         } else if let Some((known, old)) =
             known.as_ref().zip(old.as_ref()).filter(|_| !may_lose_rows && !import.is_lookup())
         {

@@ -32,24 +32,24 @@ fn the_same_rows_in_other_files_refuse_no_move_edit_or_publish() {
 }
 
 #[test]
-fn a_table_follows_its_source_to_later_labels_and_never_to_earlier_ones() {
+fn a_column_that_is_declared_a_stamp_puts_no_table_behind() {
     let cluster = Cluster::start("--workers 1");
     replace(&cluster, 1000, SOUND, "monday");
-    for (sql, table) in [("logs", "early"), ("logs", "base"), ("base", "derived")] {
+    cluster.ok("declare logs --stamps label");
+    for (sql, table) in [("logs", "base"), ("base", "derived")] {
         runs(&cluster, &format!("select * from {sql}"), table);
     }
     replace(&cluster, 1000, SOUND, "tuesday");
     cluster.ok("refresh base");
     replace(&cluster, 1000, SOUND, "wednesday");
     replaces(&cluster, "select * from base where n > 5", "derived");
-    cluster.write("f.sql", "select * from early");
-    changes_nothing(&cluster, "run f.sql --into derived", "derived").says("refresh early");
 }
 
 #[test]
 fn a_source_with_values_that_its_import_has_corrected_is_refused_with_any_option() {
     let cluster = Cluster::start("--workers 1");
     replace(&cluster, 1000, SOUND, "monday");
+    cluster.ok("declare logs --stamps label");
     runs(&cluster, "select * from logs", "base");
     runs(&cluster, "select * from base", "derived");
     replace(&cluster, 1000, SPOILT, "tuesday");
@@ -63,6 +63,28 @@ fn a_source_with_values_that_its_import_has_corrected_is_refused_with_any_option
     }
     cluster.ok("refresh base");
     replaces(&cluster, "select * from base", "derived");
+}
+
+#[test]
+fn a_resumed_edit_may_drop_rows_unless_its_import_has_gained_some_in_their_blocks() {
+    for (columns, code) in [("i as place", 0), ("i + 1 as place", 1)] {
+        let cluster = Cluster::start("--workers 1");
+        export(&cluster, "logs", 0..1500, "i as log_index");
+        export(&cluster, "txs", 0..1500, "i as place");
+        runs(&cluster, "select * from logs", "t");
+        let edit =
+            "select l.* from logs l join txs using (block_number) where log_index + place = 0";
+        cluster.write("f.sql", edit);
+        cluster.with_workers_paused(|| {
+            cluster.ok("run f.sql --into t --id edit --detach");
+            cluster.ok("cancel edit");
+            cluster.run("wait edit").exits(1);
+        });
+        write_export(&cluster, "again", 0..3000, columns);
+        cluster.ok("import txs again --replace");
+        cluster.ok("resume edit");
+        cluster.run("wait edit").exits(code);
+    }
 }
 
 /// `derived` has the first of three versions of the column `v`, and its source `base` has the second.
@@ -87,6 +109,7 @@ fn a_source_with_a_spoilt_constant_that_its_import_has_mended_is_refused() {
         ["1", "0", "2"],
         ["'ok'", "null::text", "'fine'"],
         ["'ok'", "'?'", "'ok'"],
+        ["'ok'", "'?'", "'fine'"],
         ["'ok'", "'?'", "case when b % 1000 = 5 then 'failed' else 'ok' end"],
     ] {
         let cluster = with_versions(values);
@@ -96,11 +119,4 @@ fn a_source_with_a_spoilt_constant_that_its_import_has_mended_is_refused() {
         cluster.ok("refresh base");
         replaces(&cluster, "select * from base", "derived");
     }
-}
-
-#[test]
-fn known_issue_a_table_takes_a_wrong_label_that_its_import_has_changed_to_a_third() {
-    let cluster = with_versions(["'ok'", "'?'", "'fine'"]);
-    cluster.ok("run f.sql --into derived");
-    assert_eq!(rows_of(&cluster, "select distinct v from derived"), ["?", "v"]);
 }
