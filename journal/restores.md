@@ -43,7 +43,7 @@ The data bucket is no witness while it is full or down, if it goes back too, or 
 | A third bucket | More to set up, and it is probably restored with the others |
 | **Notes on each node's own disk** | Chosen. They can only halt a node or end a token, so their loss harms nothing |
 
-A note has the term, its count of changes, and the names in `revoked/` and `anchor/tokens/`. It is synced before the
+A note has a term, a count of its changes, and the names in `revoked/` and `anchor/tokens/`. It is synced before the
 answer whenever the data bucket has not taken the mark, and otherwise once a second, so that commits wait for no disk.
 
 ## A full data bucket
@@ -74,7 +74,7 @@ A move, a restore and a trial all begin with a copy of the buckets at another ad
 | Option | Verdict |
 |---|---|
 | A folder of notes for each pair of buckets' names | 0.3.0's. A restore under a new name passed them over, and a trial under the same names halted the original |
-| **One folder for the cluster** | Chosen. A trial that shares it halts the original, and passes its revocations on |
+| **One folder for the cluster** | Chosen. A trial that shares it and makes a change halts the original, and passes its revocations on |
 | A new identity for a trial | One more step, and a trial without it does as much harm |
 | A folder for each address, begun as a copy | A restore to an address that was used before meets only its old notes |
 | That, and the node signs each bucket that it starts on | Built, and [undone](bugs/return-to-a-former-store.md). It served older stores with no halt in three ways, and still halted originals in three |
@@ -86,6 +86,23 @@ A standby has no note of another's term, and cannot read the state.
 | Open a read-only view of the state | A view that lags halts a sound standby, and the active node goes on |
 | Look for the term's fence in the data bucket | Halts when only the data bucket was restored |
 | **Show the notes in the data bucket, and knock** | Chosen. The active node judges them as it does its own, and so does each successor |
+
+## What a note names
+
+A note named the node's own term from its start. So any start on a copy halted the original, which lacked only a term in which nothing had happened.
+
+| Option | Verdict |
+|---|---|
+| Halt a node whose notes name another store | That is how a cluster moves, so it must start |
+| Take the note back unless a request asked for a change | Built, and [undone](bugs/disowned-term-loses-commits.md). It listed what counts, and missed commits |
+| Write no note until the term's first change | A standby that takes over would no longer vouch for what it has inherited |
+| **The state records its last work, and the note repeats that** | Chosen |
+
+The state's one writer decides what is work, by a list of what is not: the anchor's own records, and the scheduler's list of workers. An accepted restore is work,
+and so is the first term on a state that has no such record. The tokens lie beside the state, so the routes that change them write to it too. Without that, four tests of restores served where they had halted.
+A whole trial, with a worker, `verify` and a query, does no work.
+
+A trial that does work [is a move](bugs/trial-looks-like-a-move.md). One that shares the data bucket or `catalogs` is noticed by other means, and still halts the original.
 
 ## Accepting
 

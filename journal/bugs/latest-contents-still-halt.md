@@ -1,4 +1,4 @@
-# A standby's takeover of older buckets halts the latest ones too (open)
+# A standby's takeover of older buckets halts the latest ones too
 
 **Found by:** An independent test of the fixes to restores.
 
@@ -7,12 +7,9 @@ says, and every catalog still halted.
 
 **Cause:** `remembered.rs` holds the state to that standby's note of a term that it never had.
 
-**Fix:** None. `accept_older_state` goes on, and loses only what was done on the older buckets. We tried letting a node that
-halts take back its note, unless it had been asked for a change. That [hid a loss](disowned-term-loses-commits.md), which is
-worse than a needless halt, so it was undone. It also did nothing for a node that is stopped before it halts.
+**Fix:** A term without work [notes only what it has inherited](../restores.md#what-a-note-names). An earlier try let a node that halts take back its note,
+unless it had been asked for a change. That [hid a loss](disowned-term-loses-commits.md).
 
-**Test:** In `notes`, these are expected to fail: `known_issue_an_idle_takeover_of_older_buckets_does_not_halt_the_latest_ones`,
-`known_issue_a_takeover_of_older_buckets_that_is_stopped_halts_nobody` and
-`known_issue_a_takeover_that_halts_on_older_tokens_does_not_halt_the_latest_buckets`.
+**Test:** The three in `notes` that end in `_alone` and begin with a takeover. Two others had an idle term stand for a loss, and now make a change first.
 
-**Cost:** None.
+**Cost:** See [the trial](tried-backup-halts-the-original.md).

@@ -6,9 +6,9 @@ stop the cluster, copy its buckets, start on the copy with the same `notes_dir`,
 | Test | The operator meant | The last start must |
 |---|---|---|
 | `a_return_to_the_store_that_a_cluster_has_left_halts_and_revives_no_token` | A move, and then an old settings file by mistake | Halt, or it serves a revoked analyst and loses confirmed changes |
-| `known_issue_a_trial_that_shares_the_notes_leaves_the_original_alone` | A trial | Serve |
+| `known_issue_a_trial_that_shares_the_notes_and_makes_a_change_halts_the_original` | A trial | Serve |
 
 That node has the same settings, notes and buckets in both, so it does the same in both. It halts, which `accept_older_state` ends.
 
-The pair does not cover a takeover of older buckets in which nothing was changed, nor
+The pair does not cover [a trial in which nothing was changed](tried-backup-halts-the-original.md), which is mended, nor
 [a trial whose `catalogs` name the original's](trial-started-again-closes-runs.md).

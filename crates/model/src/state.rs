@@ -2,6 +2,9 @@
 
 use serde::Serialize;
 
+/// Begins the keys of the workers that a successor waits for. Nothing is lost with those.
+pub const WORKERS: &str = "live/worker/";
+
 /// One record to write, or with no value to delete.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {

@@ -292,6 +292,12 @@ impl Node {
         Ok(())
     }
 
+    /// Has the notes count a change to the tokens, which lie beside the state.
+    pub(crate) async fn note_a_change_of_tokens(&self) -> Result<(), Problem> {
+        let Some(state) = self.0.witness.state() else { return Ok(()) };
+        Ok(state.note_outside_work().await?)
+    }
+
     /// Serves these routes while the node is not active. All others still answer 503.
     pub fn stand_by(&self, routes: Router) {
         let refusal = self.not_active();

@@ -21,7 +21,7 @@ impl Halt {
             "{advice}. To accept the loss, as after restoring a backup, stop every node and start \
              the catalogs and schedulers with `accept_older_state = {0}`, or \
              REBUNDLE_ACCEPT_OLDER_STATE={0}. A trial of a backup needs its own `notes_dir`, or it \
-             halts the original",
+             may halt the original",
             restores.saturating_add(1)
         );
         Self(Self::gone_back(evidence).0.hint(hint))

@@ -23,12 +23,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
 use rebundle_model::UnixMillis;
 use rebundle_model::api::nodes::Role;
-use rebundle_model::state::Change;
+use rebundle_model::state::{Change, StateVersion};
 use rebundle_s3::{Creation, create_marked};
 use rebundle_settings::{Halt, Settings};
 use serde::de::DeserializeOwned;
@@ -40,7 +41,7 @@ use uuid::Uuid;
 use crate::checks::{Bucket, json, unless_full};
 use crate::notes::Notes;
 use crate::register::{Reading, Register};
-use crate::remembered::{Reached, Remembered};
+use crate::remembered::{LAST_WORK_KEY, Reached, Remembered};
 use crate::reserve::{Claim, Reserve};
 use crate::writer::Batch;
 use crate::{Ended, State, Term};
@@ -128,6 +129,7 @@ impl Anchor<'_> {
         state.epoch = state.epoch.after_restores(restores);
         let marks = Arc::new(Marks { restores, hold, ..self.marks_of(term.id) });
         marks.tally.is_holder.store(is_holder, Ordering::Relaxed);
+        *marks.tally.last_work.lock() = record(state, LAST_WORK_KEY).await?.flatten();
         marks.note().await;
         assert!(state.progress.marks.set(marks.clone()).is_ok(), "a term claims the bucket once");
         // A handle on the state would keep the term from ending with its owner.
@@ -253,6 +255,7 @@ impl Anchor<'_> {
             let mut start =
                 vec![Change::put(count_key(own), &0), Change::put(RESTORES_KEY.into(), &restores)];
             start.extend(is_restore.then(Reserve::forget));
+            start.push(Change::put(LAST_WORK_KEY.into(), &last_work(state, restores).await?));
             state.commit(if taking == Taking::Rest { Vec::new() } else { start }).await?;
             if only_looks {
                 return Ok((restores, Hold::None));
@@ -345,6 +348,15 @@ impl Anchor<'_> {
     }
 }
 
+/// For a term that begins. It stands for work itself if it accepts a loss, or if nothing says what was done before.
+async fn last_work(state: &State, restores: u16) -> Result<Option<Reached>, Ended> {
+    let is_new = state.inherited() == StateVersion(0);
+    let known: Option<Option<Reached>> = record(state, LAST_WORK_KEY).await?;
+    let known = known.or(is_new.then_some(None));
+    let own = Reached { term: state.term.id, restores, counted: 0 };
+    Ok(known.filter(|it| it.map_or(0, |it| it.restores) == restores).unwrap_or(Some(own)))
+}
+
 /// What was noted before the last of the state's `restores` has been given up.
 async fn lacks_one_of(
     state: &State,
@@ -385,7 +397,9 @@ struct Tally {
     /// The groups that are durable in the state.
     counted: AtomicU64,
     made: watch::Sender<u64>,
-    noted: Mutex<Option<u64>>,
+    /// The last among those, or in an earlier term.
+    last_work: parking_lot::Mutex<Option<Reached>>,
+    noted: Mutex<Option<Reached>>,
     /// While set, no change waits for its mark.
     is_refused: AtomicBool,
     /// The register names this term. Until then no successor would look at its marks.
@@ -393,14 +407,18 @@ struct Tally {
 }
 
 impl Marks {
-    /// Goes into the group that [`Self::make`] will follow.
-    pub fn count(&self) -> Change {
-        Change::put(count_key(self.term), &self.next())
+    /// These records go into the group that [`Self::make`] will follow.
+    pub fn count(&self, has_work: bool) -> impl Iterator<Item = (String, Bytes)> {
+        let work = has_work.then(|| (LAST_WORK_KEY.into(), json(&self.reached(self.next()))));
+        work.into_iter().chain([(count_key(self.term), json(&self.next()))])
     }
 
     /// Whether it is marked. Never returns if the term has been fenced.
-    pub async fn make(&self, term: &Term) -> bool {
+    pub async fn make(&self, term: &Term, has_work: bool) -> bool {
         let number = self.tally.counted.fetch_add(1, Ordering::Relaxed) + 1;
+        if has_work {
+            *self.tally.last_work.lock() = Some(self.reached(number));
+        }
         if !self.tally.is_refused.load(Ordering::Relaxed) {
             self.mark(number, term).await;
         }
@@ -433,11 +451,15 @@ impl Marks {
         *self.tally.made.borrow()
     }
 
-    async fn note(&self) {
+    fn reached(&self, counted: u64) -> Reached {
+        Reached { term: self.term, restores: self.restores, counted }
+    }
+
+    pub async fn note(&self) {
         let mut noted = self.tally.noted.lock().await;
-        let counted = self.tally.counted.load(Ordering::Relaxed);
-        if noted.replace(counted) != Some(counted) {
-            Reached { term: self.term, restores: self.restores, counted }.note(&self.notes).await;
+        let Some(last) = *self.tally.last_work.lock() else { return };
+        if noted.replace(last) != Some(last) {
+            last.note(&self.notes).await;
         }
     }
 

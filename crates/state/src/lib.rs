@@ -51,6 +51,8 @@ use self::writer::{Batch, Progress};
 /// Keeps a role's records apart from [`VERSION_KEY`] and each [`term_key`].
 const RECORDS: &str = "r/";
 const VERSION_KEY: &str = "version";
+/// Nobody reads it.
+const OUTSIDE_WORK_KEY: &str = "outside_work";
 
 fn stored_key(key: &str) -> String {
     format!("{RECORDS}{key}")
@@ -126,6 +128,15 @@ impl State {
     /// It is a real write, since a fenced SlateDB notices nothing less. Concurrent calls share one.
     pub fn confirm(&self) -> impl Future<Output = Result<(), Ended>> + use<> {
         self.commit(Vec::new())
+    }
+
+    /// For a change that is stored beside the state. A store from before it then halts this node.
+    pub async fn note_outside_work(&self) -> Result<(), Ended> {
+        self.commit(vec![Change::put(OUTSIDE_WORK_KEY.into(), &self.version())]).await?;
+        if let Some(marks) = self.progress.marks.get() {
+            marks.note().await;
+        }
+        Ok(())
     }
 
     /// Fills a new term's cache. Reads need not wait for that.

@@ -2,18 +2,28 @@
 //!
 //! A standby cannot read the state. So a node that starts shows its notes in the data bucket, as
 //! empty objects, and whichever node is active or takes over holds the state against them.
+//!
+//! A note names the state's last *work*: any change but the records of a takeover and of workers. So a
+//! term without work, as on the trial of a backup, notes only what it has inherited.
 
 use std::collections::BTreeSet;
 
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, Result};
 use rebundle_model::api::nodes::Role;
+use rebundle_model::state::{Change, WORKERS};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::notes::{Notes, names_in};
 
 const NOTE: &str = "term.json";
+/// Holds a [`Reached`], or null before the first work. Format 8 lacks it.
+pub(crate) const LAST_WORK_KEY: &str = "anchor/last_work";
+
+pub(crate) fn is_work(change: &Change) -> bool {
+    !["anchor/", WORKERS].iter().any(|it| change.key.starts_with(it))
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Reached {
@@ -23,7 +33,7 @@ pub(crate) struct Reached {
 }
 
 impl Reached {
-    /// It stands for all that the node noted before, which its term has been held against.
+    /// It stands for all that the node noted before, which the state has been held against.
     pub async fn note(self, notes: &Notes) {
         notes.put(NOTE, [self]).await;
     }

@@ -18,6 +18,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use crate::anchor::Marks;
 use crate::lease::Renewal;
 use crate::log::Log;
+use crate::remembered::is_work;
 use crate::stamp::Stamp;
 use crate::unacknowledged::Unacknowledged;
 use crate::{Ended, Term, VERSION_KEY, stored_key, term_key};
@@ -112,9 +113,10 @@ impl Writer {
             let version = StateVersion(progress.version.borrow().0 + 1);
             let mut group = WriteBatch::new();
             group.put(term_key(self.term.id), version.0.to_string());
-            let (mut bytes, mut last_ticket) = (0, None);
+            let (mut bytes, mut last_ticket, mut has_work) = (0, None, false);
             let mut next = Some(first);
             while let Some(Batch { changes, ticket, done, only_waits: _ }) = next {
+                has_work |= changes.iter().any(is_work);
                 for Change { key, value } in changes {
                     bytes += key.len() + value.as_ref().map_or(0, Vec::len);
                     match value {
@@ -128,7 +130,7 @@ impl Writer {
             }
             group.put(VERSION_KEY, Stamp::of(version));
             if bytes > 0 {
-                self.change(group).await?
+                self.change(group, has_work).await?
             } else {
                 self.confirm(group).await?
             }
@@ -149,16 +151,16 @@ impl Writer {
         Ok(())
     }
 
-    async fn change(&self, mut group: WriteBatch) -> Result<(), slatedb::Error> {
+    async fn change(&self, mut group: WriteBatch, has_work: bool) -> Result<(), slatedb::Error> {
         let (gathered, marks) = (rebundle_settings::host::now().wall, self.progress.marks.get());
-        if let Some(Change { key, value: Some(count) }) = marks.map(|marks| marks.count()) {
-            group.put(stored_key(&key), count);
+        for (key, value) in marks.into_iter().flat_map(|marks| marks.count(has_work)) {
+            group.put(stored_key(&key), value);
         }
         self.store(group).await?;
         let is_ours = self.log.is_still_ours(&self.db);
         let mark = async {
             if let Some(marks) = marks
-                && marks.make(&self.term).await
+                && marks.make(&self.term, has_work).await
             {
                 *self.progress.marked_until.lock() = gathered;
             }

@@ -89,6 +89,7 @@ async fn add(
     bearer.caller().await?;
     let (token, account) =
         node.directory().add(user, direct, settings.store_knows_analysts, seen).await?;
+    node.note_a_change_of_tokens().await?;
     let store = ReadAccess::new(&node, &catalogs[0], &account, token.expose())
         .await?
         .0
@@ -111,6 +112,7 @@ async fn revoke(
     caller.require_operator()?;
     let seen = revision.require(&Collection::Users.source())?;
     let user = node.directory().revoke(&name, seen).await?;
+    node.note_a_change_of_tokens().await?;
     tracing::info!(user = %name, "revoked an analyst");
     if let Some(gateway) = node.gateway() {
         gateway.outlast_addresses().await;

@@ -8,6 +8,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use rebundle_model::api::nodes::Role;
 use rebundle_model::connection::Connection;
+use rebundle_model::state::WORKERS;
 use rebundle_node::users::rotation::{self, Holder};
 use rebundle_node::{Halt, Node, Settings, State};
 use rebundle_store::Server;
@@ -188,12 +189,19 @@ async fn a_later_change_does_not_hide_that_loss_from_the_active_node() {
     assert!(halt.ends_with("a change that was made to the tokens"), "{halt}");
 }
 
+/// Makes a change. The next term notes that at once, though it makes none itself.
+async fn work_with_notes(fixture: &Fixture) {
+    let (node, state) = fixture.active(Role::Catalog).await;
+    soon(state.commit(change("work"))).await.unwrap();
+    node.stop();
+    active(with_notes(fixture, fixture.settings(Role::Catalog))).await.0.stop();
+}
+
 #[tokio::test]
 async fn a_standby_whose_notes_show_a_loss_halts_the_active_node_and_each_successor() {
     let fixture = Fixture::new().await;
     let backup = back_up(&fixture.store.access()).await;
-    let (node, _state) = active(with_notes(&fixture, fixture.settings(Role::Catalog))).await;
-    node.stop();
+    work_with_notes(&fixture).await;
 
     let (settings, _store) = restored(&fixture, &backup).await;
     let (without_notes, state) = active(settings.clone()).await;
@@ -210,8 +218,7 @@ async fn a_standby_whose_notes_show_a_loss_halts_the_active_node_and_each_succes
 async fn return_to_the_latest_buckets(changes: &[&str]) -> anyhow::Result<()> {
     let fixture = Fixture::new().await;
     let backup = back_up(&fixture.store.access()).await;
-    let (node, _state) = active(with_notes(&fixture, fixture.settings(Role::Catalog))).await;
-    node.stop();
+    work_with_notes(&fixture).await;
 
     let (older, _store) = restored(&fixture, &backup).await;
     let notes_dir = Some(fixture.dir.path().join("standby"));
@@ -234,28 +241,42 @@ async fn a_change_that_was_acknowledged_on_older_buckets_halts_the_latest_ones()
 
 /// They lack only a term in which nothing happened.
 #[tokio::test]
-async fn known_issue_an_idle_takeover_of_older_buckets_halts_the_latest_ones() {
-    let latest = return_to_the_latest_buckets(&[]).await;
-    assert!(refusal(latest).starts_with("check `state_store`"));
+async fn an_idle_takeover_of_older_buckets_leaves_the_latest_ones_alone() {
+    return_to_the_latest_buckets(&[]).await.unwrap();
 }
 
 #[tokio::test]
-async fn known_issue_a_takeover_of_older_buckets_that_is_stopped_halts_the_latest_ones() {
+async fn a_takeover_of_older_buckets_that_is_stopped_leaves_the_latest_ones_alone() {
     let fixture = Fixture::new().await;
     let (older, _store) = restored(&fixture, &back_up(&fixture.store.access()).await).await;
     fixture.active(Role::Catalog).await.0.stop();
     active(with_notes(&fixture, older)).await.0.stop();
-    let latest = take_over(&with_notes(&fixture, fixture.settings(Role::Catalog)), 0).await;
-    assert!(refusal(latest).starts_with("check `state_store`"));
+    take_over(&with_notes(&fixture, fixture.settings(Role::Catalog)), 0).await.unwrap();
 }
 
 #[tokio::test]
-async fn known_issue_a_takeover_that_halts_on_older_tokens_halts_the_latest_buckets_too() {
+async fn a_takeover_that_halts_on_older_tokens_leaves_the_latest_buckets_alone() {
     let fixture = Fixture::new().await;
     let (older, _store) = without_the_newest_tokens(&fixture).await;
     refusal(take_over(&with_notes(&fixture, older), 0).await);
-    let latest = take_over(&with_notes(&fixture, fixture.settings(Role::Catalog)), 0).await;
-    assert!(refusal(latest).starts_with("check `state_store`"));
+    take_over(&with_notes(&fixture, fixture.settings(Role::Catalog)), 0).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_trial_that_shares_the_notes_and_changes_nothing_leaves_the_original_alone() {
+    let fixture = Fixture::new().await;
+    let older = back_up(&fixture.store.access()).await;
+    work_with_notes(&fixture).await;
+    let (spare, _store) = restored(&fixture, &back_up(&fixture.store.access()).await).await;
+    let (node, state) = active(with_notes(&fixture, spare.clone())).await;
+    soon(state.commit(change(&format!("{WORKERS}new")))).await.unwrap();
+    node.stop();
+    active(with_notes(&fixture, spare)).await.0.stop();
+
+    // Its note is as good as the one that it replaced.
+    let (older, _store) = restored(&fixture, &older).await;
+    refusal(take_over(&with_notes(&fixture, older), 0).await);
+    take_over(&with_notes(&fixture, fixture.settings(Role::Catalog)), 0).await.unwrap();
 }
 
 #[tokio::test]

@@ -123,7 +123,7 @@ async fn a_return_to_the_store_that_a_cluster_has_left_halts_and_revives_no_toke
 
 /// The trial counts as a move, so its revocations are passed on too.
 #[tokio::test]
-async fn known_issue_a_trial_that_shares_the_notes_halts_the_original() {
+async fn known_issue_a_trial_that_shares_the_notes_and_makes_a_change_halts_the_original() {
     let (fixture, original, ada, backup) = stopped().await;
     let (spare, _store) = restored(&fixture, &backup).await;
     revoke_ada(&fixture, &with_notes(&fixture, spare)).await;

@@ -57,7 +57,7 @@ pub const LIVE: &str = "live/";
 pub(crate) const CLOSED: &str = "closed/";
 const HISTORY: Range<&str> = "history/".."history0";
 pub(crate) const LIVE_RUNS: &str = "live/run/";
-pub(crate) const WORKERS: &str = "live/worker/";
+pub(crate) const WORKERS: &str = rebundle_model::state::WORKERS;
 pub(crate) const HEAT: &str = "live/heat/";
 
 #[derive(Debug, thiserror::Error)]
