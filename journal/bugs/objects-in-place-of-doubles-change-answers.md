@@ -5,4 +5,4 @@
 - **Cause:** Such a column had the dtype `object`. NaN among objects has no order, and pandas takes the column for no number.
 - **Fix:** The conversion is refused again, with a hint, and now also for a single column. Only lists and structs in pandas, which are objects anyway, keep Python's integers. `np.asarray(column, dtype=float)` asks for doubles, and gets them.
 - **Test:** The cases "would round" in `a_conversion_with_a_schema_or_by_column_changes_no_value`.
-- **Cost:** A table's `to_pandas()` is refused over such a column even if the function never uses it.
+- **Cost:** A table's `to_pandas()` was refused over such a column even if the function never used it, until that got [a type of its own](unused-integers-refuse-a-frame.md).

@@ -1,13 +1,15 @@
 """Keeps numpy from dropping the last zeros of bytes, as of one address in 256.
 
 numpy makes padded bytes of a constant or a list, and nothing then tells its zeros from the padding.
-So it is given objects instead, and padded bytes that may have lost zeros are refused.
+So it is given objects instead, and padded bytes that may have lost zeros are refused. Whoever asks
+for the memory of such objects gets that of the padded bytes, and not pointers.
 """
 
 import functools
 import sys
 from typing import Any
 
+import pyarrow as pa
 from rebundle_wrapping import UNNAMED, Conversion, Misuse, unstorable, wrap
 
 COMPARISONS = ("__eq__", "__ge__", "__gt__", "__le__", "__lt__", "__ne__")
@@ -16,12 +18,14 @@ OF_VALUES = (
     "append",
     "array_equal",
     "copyto",
+    "equal",
     "full",
     "full_like",
     "in1d",
     "insert",
     "intersect1d",
     "isin",
+    "not_equal",
     "place",
     "putmask",
     "searchsorted",
@@ -33,6 +37,8 @@ OF_VALUES = (
 )
 # These take lists of such arguments.
 OF_COLUMNS = ("choose", "concatenate", "hstack", "select")
+# These give only truths, so no padded value leaves them.
+TESTS = ("array_equal", "equal", "in1d", "isin", "not_equal")
 CONSTANTS = (bytes, list, tuple)
 
 
@@ -41,11 +47,22 @@ def adapt_numpy(numpy: Any) -> None:
         if isinstance(other, CONSTANTS):
             other = unpadded(other) if array.dtype.kind == "O" else other
         elif isinstance(other, numpy.ndarray) and "O" in (array.dtype.kind, other.dtype.kind):
-            check_padding(UNNAMED, array)
-            check_padding(UNNAMED, other)
+            check_compared([array, other])
         return convert(array, other)
 
+    def of_memory(convert: Conversion, *args: Any, **options: Any) -> Any:
+        return convert(*map(repadded, args[:1]), *args[1:], **options)
+
+    def view(convert: Conversion, array: Any, *args: Any, **options: Any) -> Any:
+        try:
+            return convert(array, *args, **options)
+        except TypeError:
+            return convert(repadded(array), *args, **options)
+
     wrap(numpy.ndarray, COMPARISONS, compare)
+    wrap(numpy.ndarray, ["view"], view)
+    for owner, name in ((numpy.ndarray, "tobytes"), (numpy, "frombuffer"), (pa, "py_buffer")):
+        wrap(owner, [name], of_memory)
     for name in (*OF_VALUES, *OF_COLUMNS):
         if hasattr(numpy, name):
             setattr(numpy, name, WithWholeBytes(getattr(numpy, name), name in OF_COLUMNS))
@@ -64,8 +81,11 @@ class WithWholeBytes:
         kinds = {getattr(getattr(it, "dtype", None), "kind", None) for it in values}
         if "S" in kinds:
             # Padded bytes are compared rightly with each other, and with a constant.
-            for value in values if "O" in kinds else ():
-                check_padding(UNNAMED, value)
+            if "O" in kinds and self.original.__name__ in TESTS:
+                check_compared(values)
+            elif "O" in kinds:
+                for value in values:
+                    check_padding(UNNAMED, value)
         elif any(map(would_lose_zeros, values)):
             args = tuple(map(self.whole, args))
             options = {name: self.whole(it) for name, it in options.items()}
@@ -77,6 +97,11 @@ class WithWholeBytes:
     def whole(self, argument: Any) -> Any:
         parts = self.parts(argument)
         return list(map(unpadded, parts)) if parts is argument else unpadded(argument)
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> Any:
+        """Libraries ask whether it is a ufunc."""
+        return type(self.original)
 
     def __eq__(self, other: object) -> bool:
         return other is self or other is self.original
@@ -101,6 +126,13 @@ def unpadded(value: Any) -> Any:
     return as_objects(value) if would_lose_zeros(value) else value
 
 
+def repadded(array: Any) -> Any:
+    """The padded bytes that `unpadded` kept numpy from making. Anything else is left as it is."""
+    is_of_objects = type(array).__name__ == "ndarray" and array.dtype.kind == "O"
+    is_of_bytes = is_of_objects and all(isinstance(it, bytes) for it in array.flat)
+    return array.astype(bytes) if is_of_bytes else array
+
+
 def adapt_pandas_constructors(construction: Any) -> None:
     def of_values(convert: Conversion, data: Any, *args: Any, **options: Any) -> Any:
         check_padding(UNNAMED, data)
@@ -121,7 +153,7 @@ def adapt_pandas_lists(module: Any) -> None:
 
 
 def adapt_pandas_scalars(module: Any) -> None:
-    """`fillna`, `where` and `replace` give numpy a single value, whose last zeros it would drop."""
+    """`fillna`, `where`, `replace` and `+` give numpy a single value, whose last zeros it would drop."""
 
     def whole(value: Any, beside: Any) -> Any:
         return as_objects(value) if ends_in_zero(value) and beside.dtype == "object" else value
@@ -142,7 +174,11 @@ def adapt_pandas_scalars(module: Any) -> None:
         found = [isinstance(it, bytes) and it == value for it in values.flat]
         return sys.modules["numpy"].array(found, dtype=bool).reshape(values.shape)
 
+    def compute(convert: Conversion, own: Any, other: Any, *args: Any, **more: Any) -> Any:
+        return convert(own, whole(other, own), *args, **more)
+
     wrap(module, ["where"], choose)
+    wrap(module, ["_na_arithmetic_op"], compute)
     wrap(module, ["compare_or_regex_search"], compare)
     wrap(module, ["mask_missing"], find)
 
@@ -169,6 +205,18 @@ def check_padding(name: str, values: Any) -> None:
         width = values.dtype.itemsize
         if b"\0" in values.__array__().tobytes()[width - 1 :: width]:
             raise padded(name)
+
+
+def check_compared(values: list[Any]) -> None:
+    """Refuses objects that padded bytes may equal, if there is a sign that those have lost zeros."""
+    arrays = [it.__array__() for it in values if hasattr(getattr(it, "dtype", None), "kind")]
+    for array in (it for it in arrays if it.dtype.kind == "S"):
+        stripped = set(array.flat)
+        is_all_short = all(len(it) < array.itemsize for it in stripped)
+        for item in (item for it in arrays if it.dtype.kind == "O" for item in it.flat):
+            is_alike = isinstance(item, bytes) and item.rstrip(b"\0") in stripped
+            if is_alike and (is_all_short or not item or ends_in_zero(item)):
+                raise padded(UNNAMED)
 
 
 def padded(name: str) -> Misuse:

@@ -81,10 +81,14 @@ class CheckingFinder:
             "numpy": rebundle_bytes.adapt_numpy,
             "pandas.core.algorithms": rebundle_bytes.adapt_pandas_lists,
             "pandas.core.array_algos.replace": rebundle_bytes.adapt_pandas_scalars,
+            "pandas.core.arrays.arrow.array": rebundle_integers.adapt_nullable_arrays,
+            "pandas.core.arrays.masked": rebundle_integers.adapt_nullable_arrays,
             "pandas.core.common": rebundle_bytes.adapt_pandas_lists,
             "pandas.core.computation.expressions": rebundle_bytes.adapt_pandas_scalars,
             "pandas.core.construction": rebundle_bytes.adapt_pandas_constructors,
+            "pandas.core.dtypes.astype": rebundle_integers.adapt_casts,
             "pandas.core.missing": rebundle_bytes.adapt_pandas_scalars,
+            "pandas.core.ops.array_ops": rebundle_bytes.adapt_pandas_scalars,
             "pandas.io.sql": adapt_read_sql,
             "polars": adapt_polars,
             "polars._utils.construction.series": rebundle_bytes.adapt_polars_constructors,
@@ -229,6 +233,7 @@ def adapt_polars(polars: Any) -> None:
     for owner in (polars.DataFrame, polars.LazyFrame, polars.Series):
         wrap(owner, POLARS_CONVERSIONS, of_frame)
     wrap(polars.LazyFrame, ["collect_batches"], of_batches)
+    rebundle_integers.adapt_polars(polars)
 
 
 def check_polars_type(polars: Any, name: str, kind: Any) -> None:

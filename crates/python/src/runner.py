@@ -48,6 +48,7 @@ start()
 
 import pyarrow as pa
 from rebundle_conversions import check_conversions
+from rebundle_integers import COLUMN_FILE
 from rebundle_output import SLICE_BYTES, SLICE_ROWS, batches_of, no_rows, slices_of
 from rebundle_wrapping import Misuse
 
@@ -67,7 +68,7 @@ SECOND_CLAUSE = re.compile(
     r"(?i)\b(select|from|where|join|qualify)\b|\b(group|order|limit)\b\s*(by\b|all\b|[-/\d$(])"
 )
 OWN_MODULES = [module for name, module in sys.modules.items() if name.startswith("rebundle_")]
-OWN_FILES = (__file__, *(str(module.__file__) for module in OWN_MODULES))
+OWN_FILES = (__file__, str(COLUMN_FILE), *(str(module.__file__) for module in OWN_MODULES))
 
 
 def open_empty_stdin() -> None:

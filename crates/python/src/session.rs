@@ -28,7 +28,7 @@ use crate::shared::Shared;
 
 const RUNNER: &str = "rebundle_runner.py";
 const OUTPUT: &str = "rebundle_output.py";
-const SCRIPTS: [(&str, &str); 8] = [
+const SCRIPTS: [(&str, &str); 9] = [
     (RUNNER, include_str!("runner.py")),
     (OUTPUT, include_str!("rebundle_output.py")),
     ("rebundle_bytes.py", include_str!("rebundle_bytes.py")),
@@ -36,6 +36,7 @@ const SCRIPTS: [(&str, &str); 8] = [
     ("rebundle_decimals.py", include_str!("rebundle_decimals.py")),
     ("rebundle_integers.py", include_str!("rebundle_integers.py")),
     ("rebundle_template.py", include_str!("rebundle_template.py")),
+    ("rebundle_wide_column.py", include_str!("rebundle_wide_column.py")),
     ("rebundle_wrapping.py", include_str!("rebundle_wrapping.py")),
 ];
 /// The bytes that either side may be ahead of the other. The kernel may grant fewer.

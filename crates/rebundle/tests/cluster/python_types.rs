@@ -176,18 +176,33 @@ fn a_conversion_with_a_schema_or_by_column_changes_no_value() {
         ("dict(x=pa.array(np.array([np.inf]), pa.int64(), mask=np.array([True])))", "[None]"),
         ("columns(np.array([b'abc', b'a']), pa.string())", "padded bytes"),
         ("columns(np.array([b'abc']), pa.string())", "['abc']"),
-        ("pa.table({'x': [2**60 + 1, None]}).to_pandas().astype('Int64')", "pandas would round"),
         (
             "pa.table({'x': [2**60 + 1, None]}).to_pandas().sum(numeric_only=True)",
             "`x` holds a null",
         ),
-        ("pa.record_batch({'x': [2**60 + 1, None]}).to_pandas()", "pandas would round"),
+        ("wide.to_pandas().x + 1", "`x` holds a null"),
+        ("wide.to_pandas().x.fillna(0) % 1000", "pandas would round"),
+        ("wide.to_pandas().x.map(int, na_action='ignore')", "pandas would round"),
+        ("wide.to_pandas().groupby([0, 0]).max()", "pandas would round"),
+        ("np.sort(wide.to_pandas().x)", "pandas would round"),
+        ("wide.to_pandas(types_mapper=pd.ArrowDtype).x.to_numpy()", "numpy would round"),
+        ("wide.to_pandas(types_mapper=pd.ArrowDtype).values", "numpy would round"),
+        ("np.maximum(wide.to_pandas(types_mapper=pd.ArrowDtype).x, 0)", "numpy would round"),
+        ("np.asarray(wide.to_pandas().x.astype('Int64'))", "numpy would round"),
+        ("pd.DataFrame(wide.to_pylist()).astype('Int64')", "may be rounded integers"),
+        ("wide[:1].to_pandas().reindex([0, 1]).convert_dtypes()", "may be rounded integers"),
         (
-            "pa.table([[1, 2], [2**60 + 1, None]], names=['a', 'a']).to_pandas()",
-            "pandas would round",
+            "pa.table(pd.DataFrame(wide.to_pylist(), dtype=object).astype('Int64'))",
+            "[1152921504606846977, None]",
         ),
-        ("pa.array([2**60 + 1, None]).to_pandas()", "pandas would round"),
-        ("pa.chunked_array([[2**60 + 1], [None]], pa.int64()).to_pandas()", "pandas would round"),
+        ("pa.table(pd.DataFrame(dict(x=[1e18])).astype('Int64'))", "[1000000000000000000]"),
+        (
+            "columns(pa.array(pd.Series([1e18, None])).cast(pa.int64()))",
+            "[1000000000000000000, None]",
+        ),
+        ("pl.from_arrow(wide).to_numpy()", "numpy would round"),
+        ("pl.from_arrow(wide)['x'].implode().to_numpy()", "numpy would round"),
+        ("np.asarray(pl.from_arrow(wide)['x'])", "numpy would round"),
         ("np.sort(pa.chunked_array([[2**60 + 1, None, 5]]).to_numpy())", "numpy would round"),
         ("np.asarray(pa.array([2**60 + 1, None]))", "numpy would round"),
         ("np.asarray(pa.array([[2**60 + 1, None]]))", "numpy would round"),
@@ -214,6 +229,8 @@ fn a_conversion_with_a_schema_or_by_column_changes_no_value() {
         (r"pa.table(pd.DataFrame({'x': np.array([b'a\0'], dtype=object)}))", r"[b'a\x00']"),
         (r"np.isin(objects(b'a'), np.array([b'a\0']))", "padded bytes"),
         (r"objects(b'a').to_numpy() == np.array([b'a\0'])", "padded bytes"),
+        (r"np.isin(objects(b'a\0'), np.array([b'a\0', b'bc']))", "padded bytes"),
+        (r"np.isin(objects(b''), np.array([bytes(2), b'bc']))", "padded bytes"),
         (r"columns(np.array(['a\0b']))", "text with a zero"),
         ("columns(np.array(['a', 'bc']))", "['a', 'bc']"),
         ("frame([2.0**60], pa.float64())", "[1.152921504606847e+18]"),
@@ -227,6 +244,7 @@ from decimal import Decimal
 from fractions import Fraction
 pickled = lambda it: pickle.loads(pickle.dumps(it))
 noon = dt.datetime(2024, 1, 1, 12)
+wide = pa.table(dict(x=[2**60 + 1, None]))
 objects = lambda *values: pd.Series(values, dtype=object)
 frame = lambda x, kind: pa.Table.from_pandas(pd.DataFrame(dict(x=x)), pa.schema(dict(x=kind)))
 columns = lambda x, kind=None: pa.table(dict(x=x), schema=kind and pa.schema(dict(x=kind)))
@@ -256,6 +274,11 @@ fn integers_beside_a_null_reach_pandas_and_numpy_whole_in_lists_and_when_asked()
         ("t['x'].fill_null(0).to_numpy()", "[#, 0]"),
         ("np.asarray(t['x'], dtype=float) / 2**60", "[1.0, nan]"),
         ("np.asarray(t['x'].chunk(0), dtype=float) / 2**60", "[1.0, nan]"),
+        ("np.asarray(pl.Series(t['x']), dtype=float) / 2**60", "[1.0, nan]"),
+        ("np.log2(pl.Series(t['x'])).to_numpy()", "[60.0, nan]"),
+        ("np.log2(t['x'].to_pandas(types_mapper=pd.ArrowDtype)).fillna(0)", "[60.0, 0.0]"),
+        ("t['x'].to_pandas(types_mapper=pd.ArrowDtype).map(str, 'ignore')[:1]", "['#']"),
+        ("t['x'].to_pandas(types_mapper=pd.ArrowDtype).astype('Int64')", "[#, <NA>]"),
         ("t['small'].to_numpy()", "[1.0, nan]"),
         ("t.drop_columns('x').to_pandas().small", "[1.0, nan]"),
         ("t.drop_columns('x').to_pandas().list[0]", "[#, None]"),
@@ -267,6 +290,39 @@ fn integers_beside_a_null_reach_pandas_and_numpy_whole_in_lists_and_when_asked()
             "pa.table(t.drop_columns('x').to_pandas().set_index('small')).to_pandas().list.iloc[0]",
             "[#, None]",
         ),
+    ]
+    .into_iter()
+    .map(|(call, expected)| (call, expected.replace('#', "1152921504606846977")))
+    .unzip();
+    assert_eq!(values_of(&calls), expected);
+}
+
+#[test]
+fn a_frame_with_integers_beside_a_null_keeps_them_and_gives_the_doubles_that_are_meant() {
+    let (calls, expected): (Vec<_>, Vec<_>) = [
+        ("t.to_pandas().small", "[1.0, nan]"),
+        ("t.to_pandas().apply(lambda row: row.small * 2, axis=1)", "[2.0, nan]"),
+        ("np.array([row.small for row in t.to_pandas().itertuples()])", "[1.0, nan]"),
+        ("pa.table(t.to_pandas())['x'].chunk(0)", "[#, None]"),
+        ("pa.array(t.to_batches()[0].to_pandas().x[::-1])", "[None, #]"),
+        ("pa.array(t.select(['x', 'x']).to_pandas().iloc[:, 1])", "[#, None]"),
+        ("pa.array(t['x'].to_pandas())", "[#, None]"),
+        ("pa.array(t['x'].chunk(0).to_pandas().fillna(B + 2))", "[#, 1152921504606846979]"),
+        ("pa.array(pa.chunked_array([[B], [None]], pa.uint64()).to_pandas())", "[#, None]"),
+        ("pa.array(pl.from_arrow(t).to_pandas().x)", "[#, None]"),
+        (
+            "pa.array(t.to_pandas().merge(pd.DataFrame(dict(small=[7, 1.0])), 'right').x)",
+            "[None, #]",
+        ),
+        ("pa.array(pd.concat([t.to_pandas(), t[:1].to_pandas()]).x)", "[#, None, #]"),
+        ("t.to_pandas().astype(dict(x='Int64')).x", "[#, <NA>]"),
+        ("t.to_pandas().x.fillna(0).astype('int64')", "[#, 0]"),
+        ("t.to_pandas().x / 2**60", "[1.0, nan]"),
+        ("t.to_pandas().x.apply(lambda it: it / 2**60)", "[1.0, nan]"),
+        ("t.to_pandas().x.astype(float) / 2**60", "[1.0, nan]"),
+        ("np.log2(t.to_pandas().x)", "[60.0, nan]"),
+        ("t.to_pandas().x > B - 1", "[True, False]"),
+        ("t.to_pandas().x != B + 1", "[True, True]"),
     ]
     .into_iter()
     .map(|(call, expected)| (call, expected.replace('#', "1152921504606846977")))
@@ -334,6 +390,8 @@ fn pandas_keeps_the_last_zeros_of_an_address_that_it_seeks_or_fills_in() {
         ("s.to_frame('a').fillna({'a': Z}).a", r"[b'z\x00', b'z\x00']"),
         ("s.where(s.isna(), bytes(2))", r"[b'\x00\x00', None]"),
         ("s.mask(s.isna(), Z)", r"[b'z\x00', b'z\x00']"),
+        ("bytes(1) + s[:1] + Z", r"[b'\x00z\x00z\x00']"),
+        ("(s[:1].to_frame('a') + Z).a", r"[b'z\x00z\x00']"),
         ("s.replace(Z, b'q')", "[b'q', None]"),
         ("s.replace({Z: b'q'})", "[b'q', None]"),
         ("pd.Series([1, 2], index=[b'z', Z]).loc[[Z]]", "[2]"),
@@ -357,6 +415,9 @@ fn numpy_keeps_the_last_zeros_of_a_constant() {
         ("np.append(s, Z)", "[#, None, #]"),
         ("np.concatenate([s, [Z]])", "[#, None, #]"),
         ("np.array([Z]) == Z", "[True]"),
+        ("np.equal(s.to_numpy(), Z)", "[True, False]"),
+        ("np.not_equal(s, Z)", "[False, True]"),
+        ("np.array([isinstance(np.equal, np.ufunc), np.equal.reduce([True])])", "[True, True]"),
         ("pickle.loads(pickle.dumps(np.where))([True], 1, 2)", "[1]"),
         // As a library finds its own version of a function.
         (
@@ -371,7 +432,25 @@ fn numpy_keeps_the_last_zeros_of_a_constant() {
 }
 
 #[test]
-fn known_issue_a_ufunc_and_numpys_constructor_drop_last_zeros_and_polars_rounds_for_numpy() {
-    let calls = ["np.equal(s.to_numpy(), Z)", "np.array([Z])", "pl.Series([B, None]).to_numpy()"];
-    assert_eq!(values_of(&calls), ["[False, False]", "[b'z']", "[1.152921504606847e+18, nan]"]);
+fn numpys_padded_bytes_work_as_they_do_elsewhere() {
+    let (calls, expected): (Vec<_>, Vec<_>) = [
+        ("memoryview(np.full(2, Z).tobytes())", "[122, 0, 122, 0]"),
+        ("memoryview(np.where([True, False], Z, b'a').tobytes())", "[122, 0, 97, 0]"),
+        ("np.full(1, Z).view(np.uint8)", "[122, 0]"),
+        ("np.frombuffer(np.full(1, Z), np.uint8)", "[122, 0]"),
+        ("memoryview(pa.py_buffer(np.full(1, Z)))", "[122, 0]"),
+        ("np.isin(pd.Series([b'ETH', Z]), np.array([b'ETH', b'USDC']))", "[True, False]"),
+        ("np.isin(pd.Series([b'ab', b'cd']), np.array([Z, b'ab']))", "[True, False]"),
+        ("pd.Series([b'a', b'a']).to_numpy() == np.array([b'a', b'bc'])", "[True, False]"),
+    ]
+    .into_iter()
+    .unzip();
+    assert_eq!(values_of(&calls), expected);
+}
+
+#[test]
+fn known_issue_numpy_drops_last_zeros_of_its_own_arrays_and_pandas_rounds_beside_its_own_gaps() {
+    let calls =
+        ["np.array([Z])", "s.to_numpy()[:1] + Z", "pd.Series([B, None]).fillna(0).astype(int)"];
+    assert_eq!(values_of(&calls), ["[b'z']", r"[b'z\x00z']", "[1152921504606846976, 0]"]);
 }
