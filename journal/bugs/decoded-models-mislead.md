@@ -13,8 +13,6 @@ Found by an independent trial of `decode` on other chains' exports.
 
 **Fix.** The join is by block and hash. A call is a success only if no frame above it failed. A name in two places, or other outputs, is listed in `left_out`. Outputs that cannot be decoded are listed too, and no longer cost the model.
 
-**Still open.** `--blocks` fails on a `timestamp` that is hex or bytes. The model is written without seeing the table, and no one SQL expression takes both those and real timestamps.
-
 **Test.** The last three in `apply::decode`.
 
 **Cost.** A model of calls joins the traces to their failed frames, so it is cut between blocks.

@@ -8,7 +8,7 @@ use datafusion::error::Result;
 use datafusion::functions_nested::expr_fn::{array_element, map_extract, map_keys};
 use datafusion::logical_expr::expr::{InList, InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::{
-    Cast, Expr, ExprSchemable, Operator, SortExpr, Subquery, TryCast, lit,
+    Cast, Expr, ExprSchemable, Operator, ScalarUDF, SortExpr, Subquery, TryCast, lit, when,
 };
 
 use super::comparison::{Test, as_digits, compare, order, search, spell_as_sought, spellings};
@@ -464,6 +464,9 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
             let cause = format!("`{list}[0]` is always null, since lists count from 1");
             return refusal(cause, format!("the first item is `{list}[1]`"));
         }
+        ("to_timestamp_seconds", [time]) if scope.exact.is_none() => {
+            return of_seconds_in_hex(&function, time, scope);
+        }
         ("concat", parts) => hex_text::check_prefixes(&parts.iter().collect::<Vec<_>>(), scope)?,
         ("starts_with" | "ends_with" | "contains" | "strpos", [text, part]) => {
             hex_text::search(text, part, scope);
@@ -486,6 +489,25 @@ fn function(call: &mut ScalarFunction, scope: &Scope) -> Result<Option<Expr>> {
         _ => {}
     }
     Ok(None)
+}
+
+/// Exports spell a block's time as a word too, or as hex with `0x`. None if `time` can be neither.
+fn of_seconds_in_hex(to_time: &ScalarUDF, time: &Expr, scope: &Scope) -> Result<Option<Expr>> {
+    let of_number = |mut number: Expr| {
+        resolve(&mut number, scope)?;
+        cast(&mut number, &DataType::Int64, scope)?;
+        Result::<_>::Ok(to_time.call(vec![Expr::Cast(Cast::new(number.into(), DataType::Int64))]))
+    };
+    let number = Arithmetic::read(false).call(vec![time.clone()]);
+    let ty = scope.data_type(time);
+    if is_bytes(&ty) {
+        return of_number(number).map(Some);
+    }
+    if !is_text(&ty) || !time.any_column_refs() {
+        return Ok(None);
+    }
+    let mut choice = when(time.clone().ilike(lit("0x%")), of_number(number)?);
+    choice.otherwise(to_time.call(vec![time.clone()])).map(Some)
 }
 
 fn bind(pending: Pending, arguments: &mut [Expr], scope: &Scope) -> Result<Option<Expr>> {

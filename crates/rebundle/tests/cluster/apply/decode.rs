@@ -284,19 +284,28 @@ fn what_a_later_abi_means_otherwise_is_named_as_left_out() {
 }
 
 #[test]
-fn known_issue_a_block_time_in_hex_needs_an_edit() {
+fn a_blocks_time_is_read_in_any_spelling() {
     let cluster = Cluster::start("");
     let log = format!("0, {}, '{}', event_topic('Paused()')", word(1), address(1));
     let columns = "log_index, transaction_hash, address, topic0, topic1, topic2, topic3, data";
     import(&cluster, "logs", columns, &[log + &", null::bytea".repeat(4)]);
-    import(&cluster, "blocks", "timestamp", &["'0x3c'".into()]);
     cluster.write("c.json", r#"["event Paused()"]"#);
-    cluster.ok("decode c.json --out p --blocks blocks");
-    cluster.run("apply p").exits(1).says("Error parsing timestamp");
-    let model = std::fs::read_to_string(cluster.path("p/c_evt_paused.sql")).unwrap();
-    let edited = model.replace("b.timestamp", "CAST(to_uint256(b.timestamp) AS BIGINT)");
-    cluster.write("p/c_evt_paused.sql", edited);
+    let times = [
+        "60",
+        "'0x3c'",
+        "'0x000000000000003C'",
+        "unhex('3c')",
+        "unhex(lpad('3c', 64, '0'))",
+        "'1970-01-01T00:01:00Z'",
+        "timestamp '1970-01-01 00:01:00'",
+    ];
+    for (at, time) in times.into_iter().enumerate() {
+        import(&cluster, &format!("blocks_{at}"), "timestamp", &[time.into()]);
+        cluster.ok(&format!("decode c.json --out p/n{at} --blocks blocks_{at}"));
+    }
     cluster.ok("apply p");
-    let time = "query --csv 'select to_unixtime(evt_block_time) as t from c_evt_paused'";
-    assert_eq!(cluster.ok(time).stdout, "t\n60\n");
+    for (at, time) in times.into_iter().enumerate() {
+        let read = format!("select to_unixtime(evt_block_time) as t from n{at}.c_evt_paused");
+        assert_eq!(cluster.ok(&format!("query --csv '{read}'")).stdout, "t\n60\n", "{time}");
+    }
 }
