@@ -60,6 +60,16 @@ impl Exit {
         }
     }
 
+    /// For a command that has already made this `change`, which exit 2 or 3 would deny.
+    pub fn after(self, change: &str) -> Self {
+        match self.code {
+            Code::Invalid | Code::Overloaded => {
+                Self { code: Code::Failed, message: format!("{change}: {}", self.message), ..self }
+            }
+            Code::Failed | Code::Unknown | Code::Halted | Code::Interrupted => self,
+        }
+    }
+
     fn of(error: &(dyn Error + 'static)) -> Option<Self> {
         let halted = |halt: &Halt| Self { code: Code::Halted, ..Self::from(&halt.0) };
         (error.downcast_ref::<Self>().cloned())
@@ -79,6 +89,16 @@ impl Exit {
             note(format_args!("{} {}", style("hint:").for_stderr().cyan().bold(), printable(hint)));
         }
         ExitCode::from(self.code as u8)
+    }
+}
+
+impl From<&anyhow::Error> for Exit {
+    fn from(error: &anyhow::Error) -> Self {
+        let message = format!("{error:#}");
+        match error.chain().find_map(Self::of) {
+            Some(exit) => Self { message, ..exit },
+            None => Self { code: Code::Failed, message, hint: None },
+        }
     }
 }
 
@@ -132,16 +152,11 @@ pub fn without_halting(error: anyhow::Error) -> anyhow::Error {
 }
 
 pub fn code_of(error: &anyhow::Error) -> Code {
-    error.chain().find_map(Exit::of).map_or(Code::Failed, |it| it.code)
+    Exit::from(error).code
 }
 
 pub fn report(result: anyhow::Result<()>) -> ExitCode {
-    let Err(error) = result else { return ExitCode::SUCCESS };
-    let message = format!("{error:#}");
-    match error.chain().find_map(Exit::of) {
-        Some(exit) => Exit { message, ..exit }.report(),
-        None => Exit { code: Code::Failed, message, hint: None }.report(),
-    }
+    result.map_or_else(|error| Exit::from(&error).report(), |()| ExitCode::SUCCESS)
 }
 
 /// Clap reports its own errors, but would lose the hint of one of ours.

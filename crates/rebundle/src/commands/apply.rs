@@ -5,13 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use itertools::Itertools;
 use rebundle_client::Client;
 use rebundle_model::api::apply::{
-    ApplyRequest, ApplyStatus, DryApply, DryModel, ModelState, ModelStatus,
+    ApplyRequest, ApplyStatus, DryApply, DryModel, Fault, ModelState, ModelStatus,
 };
 use rebundle_model::api::runs::RunState;
+use rebundle_model::api::tables::Import;
 use rebundle_model::api::undo::MAX_FATES;
 use rebundle_model::plan::Dialect;
+use rebundle_model::table::SourceFile;
 use rebundle_model::{Problem, RunId, StageName, TableName};
 use rebundle_tables::Seed;
 use tokio::signal::unix::{SignalKind, signal};
@@ -72,6 +75,22 @@ pub struct ApplyArgs {
 }
 
 pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
+    let mut changed_seeds = Vec::new();
+    match apply_with_seeds(global, args, &mut changed_seeds).await {
+        Err(error) if !changed_seeds.is_empty() => {
+            let names = changed_seeds.iter().map(|it| format!("`{it}`")).join(", ");
+            let change = format!("the seeds {names} were imported, and no model was run");
+            Err(Exit::from(&error).after(&change).into())
+        }
+        outcome => outcome,
+    }
+}
+
+async fn apply_with_seeds(
+    global: &Global,
+    args: ApplyArgs,
+    changed_seeds: &mut Vec<TableName>,
+) -> anyhow::Result<()> {
     let namespace = args.namespace.as_deref();
     let table =
         |name: &String| TableName::within(namespace.unwrap_or(TableName::DEFAULT_NAMESPACE), name);
@@ -92,9 +111,8 @@ pub async fn apply(global: &Global, args: ApplyArgs) -> anyhow::Result<()> {
         seeds
             .iter()
             .for_each(|it| note(format_args!("The seed {} is read as production has it", it.0)));
-    } else if request.faults.is_empty() || !request.select.is_empty() {
-        // A fault outside the selection refuses nothing.
-        import_seeds(&client, seeds).await?;
+    } else if !request.faults.iter().any(|it| is_sure_to_refuse(it, &request.select)) {
+        import_seeds(&client, seeds, changed_seeds).await?;
     }
     if args.dry_run {
         let found =
@@ -171,15 +189,33 @@ async fn first_undone(
     Ok(status.undone.clone())
 }
 
-/// They come first, since the models are checked against their columns. An unchanged one makes no new version.
-async fn import_seeds(client: &Client, seeds: Vec<(TableName, Seed)>) -> anyhow::Result<()> {
+/// A fault outside the selection refuses nothing, and only the cluster knows all that is in it.
+fn is_sure_to_refuse(fault: &Fault, select: &[TableName]) -> bool {
+    select.is_empty() || fault.table.as_ref().is_some_and(|it| select.contains(it))
+}
+
+/// They come first, since the models are checked against their columns. An unchanged one puts no table behind.
+async fn import_seeds(
+    client: &Client,
+    seeds: Vec<(TableName, Seed)>,
+    changed: &mut Vec<TableName>,
+) -> anyhow::Result<()> {
     for (table, seed) in seeds {
         let (client, bar) = (client.clone().with_live_store().await?, Bar::new());
+        let contents = async || {
+            let Import { columns, listing, .. } =
+                client.table_files(&table).await.ok()?.try_into().ok()?;
+            Some((columns, Vec::from_iter(listing.files.iter().map(SourceFile::id))))
+        };
+        let before = contents().await;
         let import = waiting::on_workers(
             &client,
             rebundle_tables::import(&client, &table, &seed.options, &bar),
         );
         import.await.with_context(|| format!("cannot import the seed `{table}`"))?;
+        if before.is_none() || before != contents().await {
+            changed.push(table);
+        }
     }
     Ok(())
 }

@@ -63,7 +63,7 @@ pub async fn switch(
     refresh::to_the_end(global, client, status, args, ctrl_c).await
 }
 
-/// For one that has ended. A refusal has changed no table of production.
+/// For one that has ended. A refusal has changed no table of production, but may have come after the catch-up.
 pub fn report(
     global: &Global,
     status: &ApplyStatus,
@@ -82,6 +82,9 @@ pub fn report(
         });
     }
     let exit = match error.as_ref().filter(|_| *state == RunState::Failed) {
+        Some(refusal) if status.tables.iter().any(|it| !it.runs.is_empty()) => {
+            Exit::from(refusal).after("the stage was caught up, and production is as it was")
+        }
         Some(refusal) => Exit::from(refusal),
         None => stopped(run, status),
     };

@@ -65,8 +65,18 @@ fn a_packages_seed_is_read_from_that_package() {
 fn a_seed_does_not_replace_an_import_of_blocks() {
     let cluster = shop();
     cluster.import_numbers("dex.tokens", 0..2);
+    apply(&cluster, "scaled").exits(1).says("the seed `dex.tokens`").says("were imported");
     apply(&cluster, "scaled").exits(2).says("dex.tokens");
     assert_eq!(cluster.numbers("dex.tokens"), numbers(0..2, |n| n));
+}
+
+#[test]
+fn a_refusal_exits_2_only_if_no_seed_has_changed() {
+    let cluster = shop();
+    apply(&cluster, "surrogate").exits(1).says("`dex.tiers`").says("`--unique block_number,n`");
+    apply(&cluster, "surrogate").exits(2);
+    edit(&cluster, "shop/seeds/tiers.csv", "2|5|", "2|6|");
+    apply(&cluster, "surrogate").exits(1).says("the seeds `dex.tiers` were imported");
 }
 
 #[test]

@@ -107,6 +107,18 @@ fn a_switch_whose_model_fails_prints_its_status() {
 }
 
 #[test]
+fn a_switch_that_is_refused_after_its_catch_up_exits_1() {
+    let cluster = three_levels("");
+    apply(&cluster, "");
+    model(&cluster, "a.sql", &format!("{A} where n = 5"));
+    apply(&cluster, "--stage pr");
+    cluster.import_numbers("numbers", 0..4);
+    cluster.run("publish --stage pr").exits(1).says("caught up").says("--allow-shrink");
+    cluster.run("publish --stage pr").exits(2).says("--allow-shrink");
+    cluster.ok("publish --stage pr --allow-shrink");
+}
+
+#[test]
 fn the_repeat_of_an_apply_that_needed_no_run_fails_after_an_undo() {
     let cluster = three_levels("");
     apply(&cluster, "");
