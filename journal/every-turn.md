@@ -24,7 +24,7 @@ The dozen's 3,840 first files, which the catalog looks up itself, started that i
 | The catalog says at once that it has taken a request | Not built. It would be exact, but is a second reply, which the faults would have to lose too |
 | A wider window | Not built. It would be the catalog's queue whenever replies are prompt, and over 2 s is refused |
 | **Requests leave by the clock** | Chosen. Two reports of the queue give the spacing of turns. Up to 4 s of requests may be unanswered |
-| The clock alone, once the spacing is known | A busy loop also reports a queue, and the spacing is then only our own. So without a queue the window counts too |
+| The clock alone, once the spacing is known | A busy loop also reports a queue, and the spacing is then only our own. So without a queue the window counts too. [That was not enough](bugs/busy-catalog-taken-for-choked.md) |
 
 ## What each change gains
 
@@ -70,7 +70,7 @@ With real processes, `--bundles 8000 tail`, once each, as test builds. Other wor
 | A small run at worst, s | 16.2 | 15.5 | 15.6 |
 
 `reruns` and `gray` on 4,200 bundles showed nothing in their times on that machine. One counter stood out: an unchanged rerun made 1.86 requests of the store for each job with late looks, and 1.05 in 0.8.0.
-That was not traced, and not measured again.
+That was [traced later](bugs/unchanged-reruns-read-files-twice.md).
 
 ## Wrong guesses
 

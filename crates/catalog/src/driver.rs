@@ -192,7 +192,7 @@ impl Driver {
             }
             Action::LongRead(read) => drop(self.tasks.spawn(long_read(self.state.clone(), read))),
             Action::Reply(peer, mut reply) => {
-                reply.queue_ms += rebundle_model::time::millis(self.queue_wait);
+                reply.busy_ms = rebundle_model::time::millis(self.queue_wait);
                 if let Some(replies) = self.links.get(&peer) {
                     let _ = replies.send(reply);
                 }

@@ -244,8 +244,10 @@ pub struct Reply {
     /// How long the store took over the request's files. That wait is no sign of a busy catalog.
     #[serde(default)]
     pub lookup_ms: u64,
-    /// How long a request that came now would wait for its turn at the catalog.
+    /// How long a request that came now would wait for its turn under the catalog's limit.
     pub queue_ms: u64,
+    /// How long the latest request has waited for the catalog's work on others.
+    pub busy_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -94,9 +94,9 @@ fn log_worker(message: &ToScheduler) {
 
 fn log_catalog(reply: &Reply) {
     let ReplyBody::Jobs(answers) = &reply.body else { return };
-    let (request, jobs, Reply { lookup_ms, queue_ms, .. }) =
+    let (request, jobs, Reply { lookup_ms, queue_ms, busy_ms, .. }) =
         (reply.id.serial, answers.len(), reply);
-    tracing::debug!(target: "rebundle_scheduler::pace", request, jobs, lookup_ms, queue_ms, "a reply came");
+    tracing::debug!(target: "rebundle_scheduler::pace", request, jobs, lookup_ms, queue_ms, busy_ms, "a reply came");
     for (job, answer) in answers {
         if let JobAnswer::Recorded(Outcome::Failed { reason }) = answer {
             tracing::warn!(run = %job.run, %job, reason, "the catalog failed a job");

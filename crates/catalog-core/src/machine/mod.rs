@@ -138,7 +138,7 @@ impl Catalog {
         let reply = |txn: &mut Txn, panics: &Panics| {
             Ok(Action::Reply(
                 peer,
-                Reply { id, body: decide(txn, panics)?, lookup_ms, queue_ms: 0 },
+                Reply { id, body: decide(txn, panics)?, lookup_ms, queue_ms: 0, busy_ms: 0 },
             ))
         };
         self.transact(at, reply)

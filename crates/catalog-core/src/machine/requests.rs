@@ -117,7 +117,7 @@ impl Catalog {
 }
 
 fn refusal(id: RequestId, body: ReplyBody) -> Reply {
-    Reply { id, body, lookup_ms: 0, queue_ms: 0 }
+    Reply { id, body, lookup_ms: 0, queue_ms: 0, busy_ms: 0 }
 }
 
 fn too_many(Request { id, body }: Request) -> Reply {

@@ -191,7 +191,7 @@ impl Scheduler {
 
     /// At most `room` jobs. None if the line has changed, or all in it has been settled meanwhile.
     pub(super) fn next_batch(&mut self, id: RequestId, room: usize) -> Option<RequestBody> {
-        if self.repeat_old_lookups() {
+        if self.repeat_old_looks() {
             return None;
         }
         let (mut commits, mut asks, mut files) = (Vec::new(), Vec::new(), 0);
@@ -214,9 +214,11 @@ impl Scheduler {
                 let is_seen =
                     it.catalog.queue.take_sighting(&job, it.now.tick) && !it.catalog.pace.is_slow();
                 if let Some((sent, sealed)) = it.sealed_mut(&job) {
-                    seen.extend(is_seen.then_some(commits.len()));
+                    // Of kept files, the catalog has its own word.
+                    let staged = sealed.manifest.files().len();
+                    seen.extend((is_seen && staged > 0).then_some(commits.len()));
                     *sent.commits += 1;
-                    files += sealed.manifest.files().len();
+                    files += staged;
                     commits.push(Commit { manifest: sealed.manifest.clone(), job });
                 }
             });

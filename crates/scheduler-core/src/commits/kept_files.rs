@@ -85,7 +85,7 @@ impl Scheduler {
         for job in jobs {
             if self.catalog.kept_files.asked.swap_remove(&job).is_some() {
                 self.catalog.kept_files.read.insert(job.clone(), self.now.tick);
-                self.end_look(job, None);
+                self.end_look(job, Some(self.now.tick));
             }
         }
     }

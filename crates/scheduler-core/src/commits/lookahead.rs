@@ -20,6 +20,7 @@ const GROWTH: usize = 2;
 /// And at least this many, so that requests are full before the catalog has shown its pace.
 const LEAST_IN_LINE: usize = 4 * MAX_CALLS_PER_REQUEST;
 /// A look that takes longer gives up its place in the line, so that slow files hold up no others.
+/// But not while its run's readings wait for a worker. More would only pile up there, and reach the line at once.
 const PLACE_KEPT_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -63,7 +64,7 @@ impl Scheduler {
         self.await_lookup(job);
     }
 
-    /// The job joins the line. A worker may have `seen` its files.
+    /// The job joins the line. A worker may have `seen` its files, or read them.
     pub(super) fn end_look(&mut self, job: JobId, seen: Option<Tick>) {
         if let Some(backlog) = self.catalog.lookahead.backlogs.get_mut(&job.run) {
             backlog.placed.swap_remove(&job);
@@ -74,8 +75,8 @@ impl Scheduler {
     /// For when a request is about to leave. Returns whether any job has left the line.
     ///
     /// The catalog would look for itself, and each such request would wait for its slowest file. That
-    /// holds up the line, whose next lookups are then too old as well.
-    pub(super) fn repeat_old_lookups(&mut self) -> bool {
+    /// holds up the line, whose next looks are then too old as well.
+    pub(super) fn repeat_old_looks(&mut self) -> bool {
         let (link, now) = (&mut self.catalog, self.now.tick);
         if link.quota.is_limited(now) || link.pace.is_slow() {
             return false;
@@ -85,6 +86,7 @@ impl Scheduler {
             return false;
         }
         for job in old.into_iter().rev() {
+            link.kept_files.leave_line(&job);
             link.lookahead.backlogs.entry(job.run.clone()).or_default().waiting.push_front(job);
         }
         self.begin_looks();
@@ -111,8 +113,11 @@ impl Scheduler {
         let (link, now) = (&mut self.catalog, self.now.tick);
         let (Lookahead { backlogs, sent }, queue) = (&mut link.lookahead, &link.queue);
         while sent.pop_front_if(|(at, _)| now - *at >= LINE_TAKES).is_some() {}
-        backlogs.retain(|_, Backlog { waiting, placed, begun }| {
-            while let Some((_, job)) = begun.pop_front_if(|(at, _)| now - *at >= PLACE_KEPT_FOR) {
+        backlogs.retain(|run, Backlog { waiting, placed, begun }| {
+            let is_slow = |(at, _): &mut (Tick, JobId)| {
+                now - *at >= PLACE_KEPT_FOR && !self.inspections.keeps_waiting(run)
+            };
+            while let Some((_, job)) = begun.pop_front_if(is_slow) {
                 placed.swap_remove(&job);
             }
             !waiting.is_empty() || !placed.is_empty()

@@ -129,16 +129,16 @@ impl Scheduler {
         Request { id, body: RequestBody::Control(calls) }
     }
 
-    pub(crate) fn on_reply(&mut self, Reply { id, body, lookup_ms, queue_ms }: Reply) {
+    pub(crate) fn on_reply(&mut self, Reply { id, body, lookup_ms, queue_ms, busy_ms }: Reply) {
         let (now, lookups) = (self.now.tick, Duration::from_millis(lookup_ms));
-        let queue = Duration::from_millis(queue_ms);
+        let (queue, busy) = (Duration::from_millis(queue_ms), Duration::from_millis(busy_ms));
         let in_flight = self.catalog.queue.awaited().len();
         match body {
             ReplyBody::Jobs(answers) => {
                 self.catalog.pace.note_queue(queue, in_flight);
                 self.on_job_answers(id, answers);
                 self.renew_readings();
-                self.catalog.pace.resize(now, id, queue, in_flight);
+                self.catalog.pace.resize(now, id, queue, busy, in_flight);
                 self.catalog.pace.correct_gap(now, id, queue);
                 self.catalog.pace.answered(now, id, lookups, self.catalog.quota.is_limited(now));
             }

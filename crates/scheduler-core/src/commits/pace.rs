@@ -12,7 +12,8 @@
 //! slow, and widens otherwise. So the catalog's queue stays short, but does not run empty while some
 //! requests wait for the store or for a lost reply. A window that has been refused or has gone unused says
 //! nothing of what the catalog takes now, so it has to grow again. Once the queue has shown a limit, the
-//! catalog's [turns](super::turns) take the window's place for as long as there is a queue.
+//! catalog's [turns](super::turns) take the window's place for as long as there is a queue. A catalog that
+//! is merely busy has no turns to lose, and requests by the clock would only pile up there.
 //!
 //! One slow write makes all replies in flight late together. That counts as one late answer.
 
@@ -23,7 +24,7 @@ use itertools::Itertools;
 use rebundle_model::Tick;
 use rebundle_model::catalog_link::RequestId;
 
-use super::turns::{LEAST_TELLING, Turns};
+use super::turns::{LEAST_TELLING, REPORTS_APART, Turns};
 
 /// How long a part-filled batch gathers when nobody is waiting for it and nothing pushes back.
 const LEAST_LINGER: Duration = Duration::from_millis(250);
@@ -65,6 +66,9 @@ pub(crate) struct Pace {
     turns: Turns,
     /// What the newest answer about jobs has reported.
     queue: Duration,
+    busy: Duration,
+    /// When one last said that the catalog is busy.
+    last_busy: Option<Tick>,
     gap: Option<Duration>,
     linger: Option<Duration>,
     last_sent: Option<Tick>,
@@ -126,7 +130,7 @@ impl Pace {
     }
 
     pub(super) fn has_queued(&self, now: Tick) -> bool {
-        self.turns.has_queued(now)
+        self.turns.has_queued(now) || self.last_busy.is_some_and(|at| now - at <= REPORTS_APART)
     }
 
     /// When a full request should leave, unless that waits for a reply.
@@ -137,7 +141,10 @@ impl Pace {
         window: usize,
     ) -> Option<Tick> {
         // Without a queue, the turns may be closer than they have seemed.
-        if self.turn_spacing().is_none() || (in_flight < window && self.queue < QUEUE.0) {
+        if self.turn_spacing().is_none()
+            || self.busy > QUEUE.1
+            || (in_flight < window && self.queue < QUEUE.0)
+        {
             return (in_flight < window).then_some(now);
         }
         let is_later = |id: &&RequestId| self.passed.is_none_or(|(newest, _)| newest < **id);
@@ -151,14 +158,23 @@ impl Pace {
     }
 
     /// For an answer about jobs, before [`Self::answered`]. A window that is not used does not widen.
-    pub(super) fn resize(&mut self, now: Tick, id: RequestId, queue: Duration, in_flight: usize) {
+    pub(super) fn resize(
+        &mut self,
+        now: Tick,
+        id: RequestId,
+        queue: Duration,
+        busy: Duration,
+        in_flight: usize,
+    ) {
         let Some(&Sent { at: sent, .. }) = self.unanswered.get(&id) else { return };
         let wait = now - sent;
         // One that has been passed may have been delayed on its way, and tell of an old queue.
         if self.passed.is_none_or(|(newest, _)| newest < id) {
             self.turns.note_queue(now, queue);
-            self.queue = queue;
+            (self.queue, self.busy) = (queue, busy);
+            self.last_busy = self.last_busy.max((busy >= LEAST_TELLING).then_some(now));
         }
+        let queue = queue + busy;
         let is_used = in_flight * 2 >= self.full_batches_at_once();
         if is_used {
             self.last_used = now;
@@ -310,7 +326,7 @@ mod tests {
         pace.refused(now, id, Duration::ZERO);
         while pace.gap.is_some() {
             let (now, id) = send(&mut pace);
-            pace.resize(now, id, Duration::ZERO, LEAST_WINDOW);
+            pace.resize(now, id, Duration::ZERO, Duration::ZERO, LEAST_WINDOW);
             pace.correct_gap(now, id, Duration::ZERO);
             pace.answered(now, id, Duration::ZERO, false);
         }

@@ -25,7 +25,7 @@ pub(crate) struct CommitQueue {
     recording: IndexSet<JobId>,
     /// Their files are yet to be looked up or read. Each has what it would be recorded with, once it is.
     looking: BTreeMap<JobId, Option<Line>>,
-    /// When a worker has found their files. That counts for their first commit.
+    /// When a worker has found or read their files. That counts for their first commit.
     seen: IndexMap<JobId, Tick>,
     /// None of those is older.
     oldest_seen: Tick,

@@ -12,11 +12,11 @@ use rebundle_model::Tick;
 
 /// A request leaves this long before its turn. Every other request waits as long.
 const LEAD: Duration = Duration::from_millis(150);
-/// A shorter queue, or shorter turns, may only be the catalog's own work.
+/// A shorter queue, or shorter turns, may only be an error of the clocks.
 pub(super) const LEAST_TELLING: Duration = Duration::from_millis(50);
 /// The spacing is measured over this many requests, while no two reports of a queue are further apart.
 const SAMPLE_REQUESTS: u64 = 4;
-const REPORTS_APART: Duration = Duration::from_secs(3);
+pub(super) const REPORTS_APART: Duration = Duration::from_secs(3);
 const REMEMBERED_SAMPLES: usize = 5;
 /// A request that left this shortly before a reply came may be missing from the queue that it reports.
 const IN_TRANSIT: Duration = Duration::from_millis(60);

@@ -17,7 +17,7 @@ use rebundle_model::inspection_link::{
     Asker, InspectJob, InspectReply, InspectRequest, Inspected, InspectionId,
 };
 use rebundle_model::worker_link::ToWorker;
-use rebundle_model::{Problem, ProblemKind, TaskId, Tick, WorkerId};
+use rebundle_model::{Problem, ProblemKind, RunId, TaskId, Tick, WorkerId};
 
 use self::lateness::Peers;
 use super::fleet::Worker;
@@ -88,6 +88,11 @@ struct Lease {
 impl Inspections {
     pub fn unleased(&self) -> u64 {
         self.jobs.values().filter(|job| job.leases.is_empty()).count() as u64
+    }
+
+    /// Whether the workers have no place for one of this run's.
+    pub fn keeps_waiting(&self, run: &RunId) -> bool {
+        self.waiting.contains_key(&Asker::Run(run.clone()))
     }
 
     pub fn is_linked(&self) -> bool {
@@ -191,8 +196,7 @@ impl Scheduler {
     }
 
     pub(crate) fn lacks_inspector(&self, run: &Run) -> bool {
-        self.inspections.waiting.contains_key(&Asker::Run(run.id().clone()))
-            && !self.has_inspectors()
+        self.inspections.keeps_waiting(run.id()) && !self.has_inspectors()
     }
 
     pub(crate) fn on_inspection_link_closed(&mut self) {

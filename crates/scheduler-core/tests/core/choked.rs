@@ -8,8 +8,8 @@ use rebundle_model::api::nodes::Faults;
 use rebundle_model::api::runs::RunState;
 use rebundle_scheduler_core::Rare;
 
-use crate::harness::Tail;
 use crate::harness::reruns::Reruns;
+use crate::harness::{Ask, Readers, Tail};
 
 /// It has 35 turns in 6 s.
 const CHOKED: Faults = Faults { requests_per_minute: Some(350), ..Faults::NONE };
@@ -191,4 +191,67 @@ fn a_resume_or_a_takeover_before_a_cancelled_run_has_ended_keeps_its_backlog() {
         let again = resume_all(&mut job);
         assert!(again < 2000, "{again}");
     }
+}
+
+const KEPT_FILES: u64 = 12 * 4000;
+
+/// Each of 16 places takes `file_ms` to read one of the files that they keep.
+fn unchanged_reruns(file_ms: u64) -> Reruns {
+    let mut job = Reruns::new(KEPT_FILES / 12, 64, 20_000);
+    job.submit(Faults::NONE);
+    job.runs().for_each(|run| _ = job.world.finish(&run));
+    job.world.pass(20_000);
+    job.world.readers = Some(Readers::taking(file_ms));
+    job.submit_unchanged(CHOKED);
+    job
+}
+
+fn readers_at_the_end(mut job: Reruns) -> Readers {
+    job.runs().for_each(|run| _ = job.world.finish(&run));
+    job.world.readers.unwrap()
+}
+
+#[test]
+fn readers_that_speed_up_do_not_flood_the_line_with_readings_that_grow_old() {
+    let mut job = unchanged_reruns(16);
+    job.world.pass(10_000);
+    job.world.readers.as_mut().unwrap().file_ms = 1;
+    let Readers { readings, sent_unread, .. } = readers_at_the_end(job);
+    assert!(sent_unread == 0 && readings < KEPT_FILES * 101 / 100, "{sent_unread}, {readings}");
+}
+
+#[test]
+fn readers_of_large_files_are_kept_busy() {
+    let mut job = unchanged_reruns(100);
+    let began = job.world.now;
+    job.runs().for_each(|run| _ = job.world.finish(&run));
+    let (took, least) = (job.world.now - began, KEPT_FILES * 100 / 16);
+    assert!(took < least + least / 5, "{took} ms");
+}
+
+#[test]
+fn no_request_waits_for_a_file_to_be_read_again() {
+    let mut job = unchanged_reruns(1);
+    job.world.pass(4000);
+    job.world.hold_up_catalog_writes(12_000);
+    let Readers { readings, sent_unread, .. } = readers_at_the_end(job);
+    assert!(sent_unread == 0 && readings < KEPT_FILES * 3 / 2, "{sent_unread}, {readings}");
+}
+
+#[test]
+fn a_busy_catalog_is_not_taken_for_a_choked_one_and_a_small_run_waits_behind_few_requests() {
+    let mut job = Reruns::new(6000, 64, 12_000);
+    (job.world.catalog_loop_ms, job.world.catalog_write_ms) = (100, 300);
+    job.submit(Faults::NONE);
+    let times = [100, 100, 400, 100, 400].into_iter().enumerate().map(|(turn, ms)| {
+        job.world.catalog_loop_ms = ms;
+        job.world.pass(1500);
+        let (began, run) = (job.world.now, format!("small-{turn}"));
+        job.world.submit(Ask::new(&run).by("bo").only(0..20));
+        job.world.finish(&run);
+        job.world.now - began
+    });
+    let times = Vec::from_iter(times);
+    assert!(times.iter().all(|ms| *ms < 7000), "{times:?}");
+    assert!(job.take_traffic().unseen < 1000);
 }

@@ -5,6 +5,7 @@
 
 mod client;
 pub mod main_job;
+mod readers;
 pub mod reruns;
 pub mod scenes;
 mod tail;
@@ -17,7 +18,7 @@ use rebundle_catalog_core::{self as catalog, Catalog, Peer, Sighting};
 use rebundle_model::api::nodes::Faults;
 use rebundle_model::catalog_link::{Commit, Request, RequestBody};
 use rebundle_model::digest::DigestKey;
-use rebundle_model::inspection_link::{InspectReply, InspectRequest};
+use rebundle_model::inspection_link::{Encoded, InspectReply, InspectRequest, Inspected};
 use rebundle_model::job::{DataFile, Manifest};
 use rebundle_model::layout::Digest;
 use rebundle_model::state::{Change, Record, Ticket};
@@ -30,6 +31,7 @@ use rebundle_scheduler_core::{
 use uuid::Uuid;
 
 pub use client::{Ask, id};
+pub use readers::Readers;
 use tail::Groups;
 pub use tail::Tail;
 pub use worker::failure;
@@ -52,6 +54,8 @@ enum Due {
     Scheduler(Epoch, Event),
     Write(Epoch, Ticket, Vec<Change>),
     Catalog(catalog::Event),
+    /// With how long it has waited for the catalog's loop.
+    Request(Peer, Request, u64),
     CatalogWrite(Ticket, Vec<Change>),
     ToWorker(LinkId, ToWorker),
     WakeWorker(usize),
@@ -74,6 +78,8 @@ pub struct World {
     /// Decides whether a request is lost on its way, and whether a reply is.
     pub lose_request: Box<dyn FnMut(&Request) -> bool>,
     pub lose_replies: u32,
+    /// The catalog's loop takes this long over each request, and the others wait.
+    pub catalog_loop_ms: u64,
     /// How long the catalog's replies travel.
     pub reply_ms: u64,
     /// In bytes, of all between the scheduler and the catalog.
@@ -87,6 +93,8 @@ pub struct World {
     pub long_read_ms: u64,
     /// How long it takes to have the files read that commits will keep.
     pub prepare_ms: u64,
+    /// If set, that is only the time of a renewal.
+    pub readers: Option<Readers>,
     /// Hears of that, with the time.
     pub on_prepare: Box<Listener<[JobId]>>,
     /// Likewise of the jobs whose files a worker is to look up.
@@ -113,6 +121,9 @@ pub struct World {
     /// The bundle whose file is not sorted by block.
     shuffled: Option<u64>,
     catalog: Catalog,
+    catalog_free_at: u64,
+    /// How long the latest request has waited for that.
+    catalog_busy_ms: u64,
     epoch: Epoch,
     serial: u64,
     last_write: u64,
@@ -143,6 +154,7 @@ impl World {
             result_gap_ms: 0,
             lose_request: Box::new(|_| false),
             lose_replies: 0,
+            catalog_loop_ms: 0,
             reply_ms: HOP_MS,
             largest_message: 0,
             lookup_ms: Box::new(|_, files| 2 + files / 8),
@@ -150,6 +162,7 @@ impl World {
             tail: None,
             long_read_ms: 100,
             prepare_ms: 100,
+            readers: None,
             on_prepare: Box::new(|_, _| {}),
             on_look_up: Box::new(|_, _| {}),
             on_request: Box::new(|_, _| {}),
@@ -166,6 +179,8 @@ impl World {
             parts: BTreeMap::new(),
             shuffled: None,
             catalog: Catalog::recover(catalog_config, &Store::new()).unwrap(),
+            catalog_free_at: 0,
+            catalog_busy_ms: 0,
             epoch: Epoch(1),
             serial: 0,
             last_write: 0,
@@ -306,6 +321,10 @@ impl World {
                 self.step(Event::Durable(ticket));
             }
             Due::Catalog(event) => self.step_catalog(event),
+            Due::Request(peer, request, waited) => {
+                self.catalog_busy_ms = waited;
+                self.step_catalog(catalog::Event::Request(peer, request));
+            }
             Due::CatalogWrite(ticket, changes) => {
                 apply(&mut self.catalog_store, changes);
                 self.step_catalog(catalog::Event::Durable(ticket));
@@ -402,6 +421,14 @@ impl World {
                 if let ToWorker::Lease(task) = &message {
                     self.leases.push((self.now, task.clone()));
                 }
+                if let ToWorker::Inspect(task, job) = &message
+                    && let Some(ms) = self.readers.as_ref().and_then(|it| it.takes_ms(job.id))
+                {
+                    let facts = Inspected::Answered(Ok(Encoded::new(&())));
+                    let message = ToScheduler::Inspected(*task, facts);
+                    let answer = Event::FromWorker { link, message };
+                    return self.after(ms, Due::Scheduler(self.epoch, answer));
+                }
                 let mut ms = HOP_MS;
                 if let ToWorker::LookUp(jobs) = &message {
                     ms += self.look_up_ms;
@@ -431,13 +458,16 @@ impl World {
                 self.largest_message = self.largest_message.max(size::bytes(&request));
                 if let RequestBody::Jobs { commits, .. } = &request.body {
                     commits.iter().for_each(|commit| self.check(commit));
+                    if let Some(readers) = &mut self.readers {
+                        commits.iter().for_each(|it| readers.note_sent(self.now, &it.job));
+                    }
                 }
                 (self.on_request)(self.now, &request);
                 if !(self.lose_request)(&request) {
-                    self.after(
-                        HOP_MS,
-                        Due::Catalog(catalog::Event::Request(Peer(self.epoch.0), request)),
-                    );
+                    let waits = self.catalog_free_at.saturating_sub(self.now);
+                    let ms = waits + self.catalog_loop_ms;
+                    self.catalog_free_at = self.now + ms;
+                    self.after(HOP_MS + ms, Due::Request(Peer(self.epoch.0), request, waits));
                 }
             }
             Action::Answer { call, answer } => assert!(self.answers.insert(call, answer).is_none()),
@@ -446,10 +476,18 @@ impl World {
             Action::Inspected(InspectReply::Prepare(commits)) => {
                 let jobs = Vec::from_iter(commits.into_iter().map(|it| it.job));
                 (self.on_prepare)(self.now, &jobs);
+                if let Some(ask) = self.readers.as_mut().and_then(|it| it.prepare(self.now, &jobs))
+                {
+                    return self.send(Event::Inspect(ask));
+                }
                 let prepared = Event::Inspect(InspectRequest::Prepared(jobs));
                 self.after(self.prepare_ms, Due::Scheduler(self.epoch, prepared));
             }
-            Action::Inspected(InspectReply::Facts(..)) => unreachable!("none is asked"),
+            Action::Inspected(InspectReply::Facts(id, _)) => {
+                let readers = self.readers.as_mut().expect("nobody else asks");
+                let prepared = readers.answered(self.now, id);
+                self.send(Event::Inspect(prepared));
+            }
             Action::Alarm(alarm) => self.alarms.push(alarm),
         }
     }
@@ -513,7 +551,8 @@ impl World {
                     self.after(self.long_read_ms, Due::Catalog(ended));
                 }
                 catalog::Action::Reply(..) if self.lose_replies > 0 => self.lose_replies -= 1,
-                catalog::Action::Reply(Peer(epoch), reply) => {
+                catalog::Action::Reply(Peer(epoch), mut reply) => {
+                    reply.busy_ms = self.catalog_busy_ms;
                     self.largest_message = self.largest_message.max(size::bytes(&reply));
                     self.after(
                         self.reply_ms,

@@ -1,4 +1,4 @@
-//! Twelve reruns that change every row, behind a choked catalog.
+//! Twelve reruns behind a choked catalog.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -55,9 +55,14 @@ impl Reruns {
 
     /// Submits all twelve at once. The first time, their tables are new.
     pub fn submit(&mut self, faults: Faults) {
+        self.world.functions.row_digest = Some((self.round + 1).into());
+        self.submit_unchanged(faults);
+    }
+
+    /// Likewise, but with the rows of the last.
+    pub fn submit_unchanged(&mut self, faults: Faults) {
         self.world.set_faults(faults);
         self.round += 1;
-        self.world.functions.row_digest = Some(self.round.into());
         let ask = |(table, run): (u64, String)| Ask::new(&run).table(&format!("t{table}"));
         let asks = Vec::from_iter((0..).zip(self.runs()).map(ask));
         let submits = Vec::from_iter(asks.iter().map(|it| self.world.prepare(it)));
