@@ -153,8 +153,8 @@ impl Driver {
 
     fn query(&self, text: &str) -> Answer {
         let answer = async {
-            let answer =
-                rebundle_tables::query(&self.client, &self.function(text), NOW, false).await?;
+            let (function, run) = (self.function(text), rebundle_engine::run_frugally);
+            let answer = rebundle_tables::query(&self.client, &function, NOW, false, run).await?;
             anyhow::Ok(answer.preview(usize::MAX - 1).await?.rows)
         };
         let answer = catch_unwind(AssertUnwindSafe(|| self.runtime.block_on(answer)));
