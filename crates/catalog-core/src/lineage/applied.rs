@@ -1,5 +1,6 @@
 //! The functions behind some rows, each with what it read: as a user's run, or in a remake.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use rebundle_model::{BundleSet, RunId, RunSeq, TableId, UnixMillis};
@@ -17,25 +18,45 @@ pub(crate) struct Applied {
     pub run: RunSeq,
     /// That run, or the remake that applied it.
     pub by: RunId,
-    pub recipe: Recipe,
+    pub recipe: AppliedRecipe,
     pub bundles: BundleSet,
     /// That remake again, as which of its steps, and with which `now()`.
     pub remake: Option<(RunId, usize, UnixMillis)>,
 }
 
+pub(crate) enum AppliedRecipe {
+    OfRun(Box<Recipe>),
+    /// A plan has one for each earlier refresh, so it is not copied.
+    OfRemake {
+        remake: Arc<Remake>,
+        step: usize,
+    },
+}
+
+impl Deref for AppliedRecipe {
+    type Target = Recipe;
+
+    fn deref(&self) -> &Recipe {
+        match self {
+            Self::OfRun(recipe) => recipe,
+            Self::OfRemake { remake, step } => &remake.steps[*step].1,
+        }
+    }
+}
+
 impl Applied {
     fn of_run(writer: &Writer, bundles: BundleSet) -> Option<Self> {
-        let (run, by, recipe) = (writer.seq, writer.run.clone(), writer.recipe()?.clone());
-        Some(Self { run, by, recipe, bundles, remake: None })
+        let recipe = AppliedRecipe::OfRun(Box::new(writer.recipe()?.clone()));
+        Some(Self { run: writer.seq, by: writer.run.clone(), recipe, bundles, remake: None })
     }
 
-    fn of_remake(
-        Remake { run: by, at, steps }: Remake,
-        bundles: BundleSet,
-    ) -> impl Iterator<Item = Self> {
-        steps.into_iter().enumerate().map(move |(step, (run, recipe))| {
-            let remake = Some((by.clone(), step, at));
-            Self { run, by: by.clone(), recipe, bundles: bundles.clone(), remake }
+    fn of_remake(remake: Arc<Remake>, bundles: BundleSet) -> impl Iterator<Item = Self> {
+        (0..remake.steps.len()).map(move |step| Self {
+            run: remake.steps[step].0,
+            by: remake.run.clone(),
+            recipe: AppliedRecipe::OfRemake { remake: remake.clone(), step },
+            bundles: bundles.clone(),
+            remake: Some((remake.run.clone(), step, remake.at)),
         })
     }
 
@@ -63,8 +84,8 @@ pub(crate) fn by(records: &dyn Records, table: TableId, mark: RunSeq) -> Result<
     if let Some(writer) = records.find(&keys::writer(table, mark))? {
         return Ok(Vec::from_iter(Applied::of_run(&writer, writer.bundles.clone())));
     }
-    let remake = records.find(&keys::remake(table, mark))?;
-    Ok(remake.into_iter().flat_map(|it| Applied::of_remake(it, every_bundle())).collect())
+    let remake = records.find_shared([keys::remake(table, mark)])?;
+    Ok(remake.into_iter().flatten().flat_map(|it| Applied::of_remake(it, every_bundle())).collect())
 }
 
 /// In each bundle, in the order in which they were applied.
@@ -76,7 +97,7 @@ pub(crate) fn of(records: &dyn Records, history: &History, bases: &Bases) -> Res
     // A remake reads no rows of its own table, so it is the lowest.
     for ((seq, bundles), remake) in remade.into_iter().zip(remakes) {
         let remake = remake.unwrap_or_else(|| panic!("no run {seq}"));
-        all.extend(Applied::of_remake(Arc::unwrap_or_clone(remake), bundles));
+        all.extend(Applied::of_remake(remake, bundles));
     }
     all.extend(runs.into_iter().filter_map(|(run, its)| Applied::of_run(history.get(run), its)));
     Ok(all)

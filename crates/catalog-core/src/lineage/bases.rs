@@ -102,8 +102,8 @@ impl Arms {
             for (group, its) in of(&behind) {
                 unite(&mut all.bases, group, &its.intersection(&made));
             }
-            for (blend, its) in behind.blends {
-                unite(&mut all.blends, blend, &its.intersection(&made));
+            for (blend, its) in &behind.blends {
+                unite(&mut all.blends, blend.clone(), &its.intersection(&made));
             }
         }
         Ok(all)

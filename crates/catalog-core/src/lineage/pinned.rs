@@ -1,5 +1,7 @@
 //! One version of a table, which lineage and the guards put their questions to.
 
+use std::sync::Arc;
+
 use rebundle_model::table::{TablePin, TableVersion};
 use rebundle_model::{BlockSet, BundleSet, Coverage, TableId, TableName};
 
@@ -73,7 +75,7 @@ impl<'a> Pinned<'a> {
     }
 
     /// What each run behind these `bundles` has recorded, with its own of them.
-    pub fn made(&self, bundles: &BundleSet) -> Result<Vec<(Provenance, BundleSet)>> {
+    pub fn made(&self, bundles: &BundleSet) -> Result<Vec<(Arc<Provenance>, BundleSet)>> {
         provenance::by_maker(self.records, &self.held(bundles)?)
     }
 

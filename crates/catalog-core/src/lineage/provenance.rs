@@ -27,18 +27,17 @@ use crate::{Records, Result};
 pub(crate) fn by_maker(
     records: &dyn Records,
     held: &[Extent],
-) -> Result<Vec<(Provenance, BundleSet)>> {
+) -> Result<Vec<(Arc<Provenance>, BundleSet)>> {
     of_runs(records, summaries::by_maker(held))
 }
 
 pub(crate) fn of_runs<'a>(
     records: &dyn Records,
     runs: impl IntoIterator<Item = (&'a RunId, BundleSet)>,
-) -> Result<Vec<(Provenance, BundleSet)>> {
+) -> Result<Vec<(Arc<Provenance>, BundleSet)>> {
     let (keys, own): (Vec<_>, Vec<_>) =
         runs.into_iter().map(|it| (keys::provenance(it.0), it.1)).unzip();
-    let found = records.find_shared(keys)?.into_iter();
-    Ok(found.map(|it| it.map(Arc::unwrap_or_clone).unwrap_or_default()).zip(own).collect())
+    Ok(records.find_shared(keys)?.into_iter().map(Option::unwrap_or_default).zip(own).collect())
 }
 
 impl Pinned<'_> {
@@ -66,7 +65,7 @@ impl Pinned<'_> {
             run.spanned.extend(&behind.spanned, &every_bundle());
             run.unread.extend(&behind.unread.within(&(&its).into()));
             run.voids.extend(&behind.voids.within(&(&its).into()));
-            run.sizes.extend(behind.sizes);
+            run.sizes.extend(behind.sizes.clone());
         }
         Ok(imports)
     }

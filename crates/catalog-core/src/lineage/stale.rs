@@ -189,7 +189,7 @@ pub(crate) fn outdated(
     while let Some(dependence) = pending.pop() {
         let Dependence { bundles, input, .. } = &dependence;
         let reason = |change| format!("the source `{}` {change}", input.name);
-        let now = sources.table(input)?;
+        let now = sources.shared_table(input)?;
         // What was inherited has been followed to its end already.
         if pending.len() < own {
             own = pending.len();
@@ -216,7 +216,7 @@ pub(crate) fn outdated(
         let (change, now) = match now {
             Some(it) if it.id == table.id => (
                 "has changed",
-                load::whole_table(records, input.id)?.filter(|it| it.id != table.id),
+                load::whole_table(records, input.id)?.filter(|it| it.id != table.id).map(Rc::new),
             ),
             Some(it) => {
                 (if it.id == input.id { "has changed" } else { "has been replaced" }, Some(it))
@@ -322,7 +322,7 @@ pub(crate) struct Sources<'a> {
     /// Imports to take at these versions instead.
     pinned: BTreeMap<TableId, TableVersion>,
     digests: Arc<Mutex<Digests>>,
-    tables: Cache<(TableName, TableId), Option<Table>>,
+    tables: Cache<(TableName, TableId), Option<Rc<Table>>>,
     marks: Cache<TableId, MarkMap>,
     kept_from: Cache<TableId, u64>,
 }
@@ -343,15 +343,20 @@ impl<'a> Sources<'a> {
     }
 
     pub fn table(&self, input: &Input) -> Result<Option<Table>> {
+        Ok(self.shared_table(input)?.map(Rc::unwrap_or_clone))
+    }
+
+    /// Likewise, without a copy.
+    pub fn shared_table(&self, input: &Input) -> Result<Option<Rc<Table>>> {
         let pinned =
             |it: Table| Table { version: *self.pinned.get(&it.id).unwrap_or(&it.version), ..it };
-        let load = || Ok(input.table_now(self.records)?.map(pinned));
+        let load = || Ok(input.table_now(self.records)?.map(pinned).map(Rc::new));
         Ok(Rc::unwrap_or_clone(self.tables.get(&(input.name.clone(), input.id), load)?))
     }
 
     /// The bundles that have been pruned from the table that would now be read.
     pub fn pruned(&self, input: &Input) -> Result<BundleSet> {
-        let Some(Table { id, .. }) = self.table(input)?.filter(Table::is_import) else {
+        let Some(id) = self.shared_table(input)?.filter(|it| it.is_import()).map(|it| it.id) else {
             return Ok(BundleSet::default());
         };
         Ok(blocks_before(*self.kept_from.get(&id, || pruned::kept_from(self.records, id))?)

@@ -1,6 +1,7 @@
 //! What is behind the rows that a target has, or that unfinished runs may yet give it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use itertools::Itertools;
 use rebundle_model::chains::Clearance;
@@ -14,7 +15,7 @@ use crate::lineage::{making, provenance};
 use crate::state::provenance::{Imports, Provenance};
 
 /// Each of those runs' provenance, with its own bundles.
-pub(super) struct Occupants(Vec<(Provenance, BundleSet)>);
+pub(super) struct Occupants(Vec<(Arc<Provenance>, BundleSet)>);
 
 impl Occupants {
     pub fn of(target: &Pinned, bundles: &BundleSet) -> Result<Self> {
@@ -34,8 +35,8 @@ impl Occupants {
     /// Rows stay of their chain whatever an update has joined to them.
     pub fn imports(&self) -> Imports {
         let mut all = Imports::default();
-        for (Provenance { read, kept, .. }, bundles) in &self.0 {
-            all.extend(if kept.is_empty() { read } else { kept }, bundles);
+        for (run, bundles) in &self.0 {
+            all.extend(if run.kept.is_empty() { &run.read } else { &run.kept }, bundles);
         }
         all
     }

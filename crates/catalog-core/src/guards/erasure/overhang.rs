@@ -99,7 +99,7 @@ impl Overhang {
             let written = (&own, &Holes::of_run(records, maker)?);
             let mut rows = Writing::of(new, (&provenance, &drifts), slice::from_ref(new), written)?;
             for (old, its) in old.made(&own)? {
-                found.extend(rows.by(&steps, (&old, &its))?.map(|it| (its, it)));
+                found.extend(rows.by(&steps, (&*old, &its))?.map(|it| (its, it)));
             }
         }
         Ok(found)

@@ -35,9 +35,9 @@ pub(crate) fn to_remake(records: &dyn Records, applied: &[Applied]) -> Result<Ve
     let has = united(applied.iter().map(|it| &it.bundles));
     let moving = applied.iter().filter(|it| can_move_rows(&it.recipe)).collect_vec();
     let remade = moving.iter().filter(|it| it.remake.is_some());
-    let last: BTreeMap<_, _> = remade.map(|it| (it.run, &it.recipe)).collect();
+    let last: BTreeMap<_, _> = remade.map(|it| (it.run, &*it.recipe)).collect();
     let versions = |it: &Recipe| it.whole.iter().map(|it| (it.id, it.version)).collect_vec();
-    let recipes = moving.iter().map(|it| &it.recipe);
+    let recipes = moving.iter().map(|it| &*it.recipe);
     let recipes = recipes.unique_by(|it| (&it.digest, versions(it))).collect_vec();
     let runs = unwritten::runs(records, &moving)?;
     let timed = runs.iter().filter(|it| moving_clock(it.0).is_some()).collect_vec();

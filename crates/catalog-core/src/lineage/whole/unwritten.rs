@@ -3,8 +3,9 @@
 pub mod versions;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use itertools::{Itertools, chain};
+use itertools::{Itertools, chain, izip};
 use rebundle_model::flow::Drift;
 use rebundle_model::{BundleSet, Problem, RunId, TableId, TableName, list_ranges};
 
@@ -14,10 +15,12 @@ use crate::lineage::pinned::Pinned;
 use crate::lineage::rows::Rows;
 use crate::lineage::run_input::RunInput;
 use crate::lineage::sets::united;
+use crate::lineage::stale::Sources;
 use crate::lineage::{coverage, drift, reach};
-use crate::state::load;
+use crate::state::keys;
 use crate::state::provenance::Provenance;
 use crate::state::records::{Progress, Run};
+use crate::state::store::Typed;
 use crate::state::summaries::{self, every_bundle};
 use crate::state::writers::Recipe;
 use crate::{Records, Result};
@@ -33,9 +36,14 @@ pub(super) fn refuse(it @ Pinned { records, table, name, .. }: &Pinned) -> Resul
 pub(crate) fn runs<'a>(
     records: &dyn Records,
     applied: &[&'a Applied],
-) -> Result<Vec<(&'a Applied, Run, Progress)>> {
-    let runs = load::runs(records, applied.iter().map(|it| &it.by))?;
-    Ok(applied.iter().map(|it| (*it, runs[&it.by].0.clone(), runs[&it.by].1)).collect())
+) -> Result<Vec<(&'a Applied, Arc<Run>, Progress)>> {
+    let runs = records.find_shared(applied.iter().map(|it| keys::run(&it.by)))?;
+    let progress = records.find_shared(applied.iter().map(|it| keys::progress(&it.by)))?;
+    let each = izip!(applied, runs, progress).map(|(it, run, progress)| {
+        let (run, progress) = run.zip(progress).expect("a run with rows has been opened");
+        (*it, run, *progress)
+    });
+    Ok(each.collect())
 }
 
 fn refusal(rows: &Rows) -> Result<Option<Problem>> {
@@ -130,6 +138,9 @@ fn gaps(rows: &Rows, seen: &mut BTreeMap<TableId, Gaps>) -> Result<Gaps> {
     let applied = rows.applied()?;
     let (mut missing, mut found, mut inherited) = (Vec::new(), Vec::new(), Vec::new());
     let (runs, mut overall) = (runs(records, &applied.iter().collect_vec())?, Drift::Fixed);
+    let in_order = runs.iter().sorted_by_key(|it| it.1.opened.seq);
+    let (seqs, in_order): (Vec<_>, Vec<_>) = in_order.map(|it| (it.1.opened.seq, it.0)).unzip();
+    let sources = Sources::new(records);
     for (own @ Applied { recipe, by: id, .. }, run, progress) in &runs {
         let gap = |bundles, is_refresh, has_moved_rows| Gap {
             bundles,
@@ -138,8 +149,7 @@ fn gaps(rows: &Rows, seen: &mut BTreeMap<TableId, Gaps>) -> Result<Gaps> {
             is_refresh,
             has_moved_rows,
         };
-        let older = runs.iter().filter(|it| it.1.opened.seq < run.opened.seq);
-        let older = &older.map(|it| it.0).collect_vec();
+        let older = &in_order[..seqs.partition_point(|it| *it < run.opened.seq)];
         let moved = |bundles| gap(bundles, true, true);
         let mixed =
             |read, bundles: &_| versions::mixed(records, own, read, older, bundles).map(moved);
@@ -165,7 +175,7 @@ fn gaps(rows: &Rows, seen: &mut BTreeMap<TableId, Gaps>) -> Result<Gaps> {
         let asked =
             recipe.asked.as_ref().map_or_else(summaries::every_bundle, |it| it.blocks.clone());
         for input in &recipe.inputs {
-            let Some(source) = input.table_now(records)?.filter(|it| !it.is_import()) else {
+            let Some(source) = sources.shared_table(input)?.filter(|it| !it.is_import()) else {
                 continue;
             };
             if !seen.contains_key(&source.id) {
@@ -189,7 +199,7 @@ fn gaps(rows: &Rows, seen: &mut BTreeMap<TableId, Gaps>) -> Result<Gaps> {
         }
         // Its source may have been mended since.
         if !recipe.unwritten_input.is_empty() {
-            let (unwritten, read) = (&recipe.unwritten_input, [&older[..], &[own]].concat());
+            let (unwritten, read) = (&recipe.unwritten_input, [older, &[*own][..]].concat());
             let lacking =
                 still_due(records, recipe, unwritten.intersection(&asked).difference(&has))?;
             let stale = versions::stale(rows, &read, unwritten)?;

@@ -84,8 +84,8 @@ pub(super) fn mixed(
 
 /// Those of `bundles` in which the `older` functions had another `now()` than this one.
 pub(super) fn of_another_time(own: &Applied, older: &[&Applied], bundles: &BundleSet) -> BundleSet {
-    let is_timed =
-        |it: &&&Applied| it.clock().zip(own.clock()).is_some_and(|(then, now)| then != now);
+    let Some(now) = own.clock() else { return BundleSet::default() };
+    let is_timed = |it: &&&Applied| it.clock().is_some_and(|then| then != now);
     let timed = united(older.iter().filter(is_timed).map(|it| &it.bundles));
     timed.intersection(bundles).difference(&own.bundles)
 }
@@ -99,8 +99,9 @@ fn earlier(
         true => it.version < input.version,
         false => it.name == input.name,
     };
-    let dependence = |Applied { recipe: Recipe { inputs, whole, .. }, bundles, .. }: &Applied| {
-        let input = if is_whole { whole } else { inputs }.iter().find(is_earlier)?;
+    let dependence = |Applied { recipe, bundles, .. }: &Applied| {
+        let input =
+            if is_whole { &recipe.whole } else { &recipe.inputs }.iter().find(is_earlier)?;
         let bundles = bundles.intersection(within);
         (!bundles.is_empty()).then(|| Dependence { bundles, input: input.clone(), is_whole })
     };
