@@ -47,6 +47,10 @@ Hold = Callable[[bytes], float]  # The seconds for which a piece waits.
 class Refused(Exception):
     """A command exited with an error, or was given up."""
 
+    def __init__(self, cause: str, exit_code: int | None = None) -> None:
+        super().__init__(cause)
+        self.exit_code = exit_code
+
 
 def report(name: str, value: object, unit: str = "") -> None:
     value = float(f"{value:.4g}") if isinstance(value, float) else value
@@ -242,11 +246,17 @@ class Deployment(contextlib.ExitStack):
             self.start(name)
         until(lambda: sum(it["role"] == "worker" for it in self.call("nodes")) == len(self.workers))
 
-    def start(self, name: str, config: Path | None = None) -> None:
+    def command(self, name: str, config: Path | None) -> list[str | Path]:
         role = name.split("-")[0]
         command = [self.options.binary, role, "--config", config or self.dir / f"{role}.toml"]
         if role in ROLES:
             command += ["--listen", self.urls[name].removeprefix("http://")]
+        return command
+
+    def start(self, name: str, config: Path | None = None) -> None:
+        self.spawn(name, self.command(name, config))
+
+    def spawn(self, name: str, command: list[str | Path]) -> None:
         environment = os.environ | {"TMPDIR": str(self.dir), "REBUNDLE_CATALOG__TESTING": "true"}
         with open(self.dir / f"{name}.log", "ab") as log:
             self.nodes[name] = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
@@ -269,7 +279,9 @@ class Deployment(contextlib.ExitStack):
             raise Refused(f"not done after {limit} s") from None
         if done.returncode:
             cause = done.stderr.decode().rpartition("error: ")[2]
-            raise Refused(f"exit {done.returncode}: {' '.join(cause.split())[:300]}")
+            raise Refused(
+                f"exit {done.returncode}: {' '.join(cause.split())[:300]}", done.returncode
+            )
         return json.loads(done.stdout)
 
     def get(self, url: str) -> bytes:

@@ -1,9 +1,11 @@
 //! Many users at once take no more of a node than its lines allow.
 
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::join_all;
 use rebundle_model::api::nodes::Role;
+use rebundle_testkit::python;
 use reqwest::{Method, StatusCode};
 use serde_json::Value;
 
@@ -46,4 +48,15 @@ fn open_pages_take_few_of_the_catalogs_threads_and_a_run_goes_on_beside_them() {
     run.finish().exits(0);
     assert!(most < 200, "{most} threads");
     assert_eq!(cluster.numbers("other"), rebundle_testkit::numbers(0..2, |n| 2 * n));
+}
+
+/// It is the whole crowd's test, at a size that shows nothing about rates.
+#[test]
+fn reruns_a_follower_and_a_publish_stay_right_beside_pages_through_takeovers() {
+    let mut crowd = Command::new(python());
+    crowd.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../bench/crowd.py"));
+    crowd.arg("--binary").arg(std::env::var_os("CARGO_BIN_EXE_rebundle").unwrap());
+    crowd
+        .args("--users 21 --tables 6 --bundles 600 --slots 2 --kept-rate 0 --limit 200".split(' '));
+    assert!(crowd.env("PYTHONDONTWRITEBYTECODE", "1").status().unwrap().success());
 }
