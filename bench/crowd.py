@@ -79,6 +79,9 @@ class Crowd(Deployment):
         self.end = self.history_end = 1000 * options.bundles
         self.probes: dict[str, str] = {}
         self.all_cores = sorted(os.sched_getaffinity(0))
+        # With fewer, the pages' clients take the leaders' cores, and the rates mean little.
+        if len(self.all_cores) >= 4 * LEADER_CORES:
+            os.sched_setaffinity(0, self.all_cores[LEADER_CORES:-LEADER_CORES])
 
     def require(self, holds: object, failure: str) -> None:
         if not holds:

@@ -28,7 +28,7 @@ cannot either. Those questions are for the publish, against production. So it is
 
 If the stage only caught up and then switched, a refresh of production could get ahead each time, and the publish would either starve or take a table back. So refreshes of
 those tables wait, by the mechanism that lets a user's submit pass them. The publish notes their versions once they are at rest, *then* catches up, and the commit requires
-those versions. A pass that was being checked when the hold began can still slip in. The commit is then outdated, and it all begins again.
+those versions. A pass that was being checked when the hold began can still slip in. The commit is then outdated, and it all begins again. The hold lasts through those tries, so each refresh can cause that only with the passes of one plan.
 
 A stage's own plans ignore holds. Two publishes that each read a table which the other holds would otherwise wait for ever.
 

@@ -174,7 +174,7 @@ pub async fn change(
 #[utoipa::path(get, path = "/api/v1/tables",
     responses((status = OK, body = [TableSummary]), (status = "default", body = Problem)))]
 async fn tables(State(shared): State<Shared>, caller: Caller) -> ApiResult<Vec<TableSummary>> {
-    answer(&shared, &caller, |it| Ok(read::tables(it)?.iter().map(Table::summary).collect())).await
+    Ok(Json(crate::views::tables(&shared, &caller).await?))
 }
 
 /// Show a table's columns and gaps, and which run wrote each range

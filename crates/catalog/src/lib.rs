@@ -33,6 +33,7 @@ mod stored;
 mod undo;
 mod upgrade;
 mod verify;
+mod views;
 
 use std::sync::Arc;
 
@@ -115,6 +116,7 @@ pub async fn serve(node: Node) -> anyhow::Result<()> {
         outlines: import::tip::outlines(),
         late_counts: upgrade::Rounds::builder().build(),
         metrics,
+        views: Arc::default(),
         warehouse: warehouse.clone(),
         imports: Arc::new(FairSemaphore::new("imports", IMPORTS_AT_ONCE.0, IMPORTS_AT_ONCE.1)),
         examinations: Arc::new(FairSemaphore::new(
@@ -180,6 +182,7 @@ struct Shared {
     outlines: import::tip::Outlines,
     compared_hashes: Arc<rebundle_catalog_core::chains::Memo>,
     metrics: Metrics,
+    views: Arc<views::Views>,
     warehouse: Warehouse,
     imports: Arc<FairSemaphore>,
     examinations: Arc<FairSemaphore>,

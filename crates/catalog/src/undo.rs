@@ -59,8 +59,7 @@ pub async fn fates_of_runs(
     caller: Caller,
     Query(query): Query<FatesQuery>,
 ) -> ApiResult<BTreeMap<RunId, Fate>> {
-    let runs = query.ids()?;
-    answer(&shared, &caller, move |records| fates::fates(records, &runs)).await
+    Ok(Json(crate::views::fates(&shared, &caller, query.ids()?).await?))
 }
 
 /// Ask where a stopped run can be finished without replacing a newer run's rows

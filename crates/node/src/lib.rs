@@ -14,6 +14,7 @@ mod mirror;
 mod node;
 pub mod ports;
 pub mod reads;
+mod rounds;
 mod tls;
 mod turns;
 pub mod users;
@@ -31,5 +32,6 @@ pub use rebundle_settings::host::{
 pub use rebundle_settings::pem::authority;
 pub use rebundle_settings::{self as settings, Halt, NodeArgs, Settings, logs};
 pub use rebundle_state::{self as state, Ended, Snapshot, State, StateReader, checks, register};
+pub use rounds::{Rounds, RoundsBy};
 pub use turns::{Turn, Turns};
 pub use users::Caller;

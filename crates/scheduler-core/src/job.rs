@@ -202,8 +202,13 @@ impl Job {
         }
     }
 
+    /// As users see it.
+    pub fn shown_state(&self) -> BundleState {
+        self.shown.unwrap_or_else(|| self.stored_state())
+    }
+
     pub fn status(&self, run: &RunId, bundle: BundleId) -> BundleStatus {
-        let state = self.shown.unwrap_or_else(|| self.stored_state());
+        let state = self.shown_state();
         BundleStatus {
             first_block: bundle.first_block(),
             state,

@@ -7,9 +7,9 @@ use std::ops::Index;
 
 use itertools::Itertools;
 use rangemap::RangeMap;
-use rebundle_model::api::runs::BundleState;
+use rebundle_model::api::runs::{BundleState, Stretch};
 use rebundle_model::state::Change;
-use rebundle_model::{BundleId, RunId};
+use rebundle_model::{BlockRange, BundleId, BundleSet, RunId};
 
 use crate::job::{Job, Stage};
 use crate::outbox::Outbox;
@@ -112,6 +112,28 @@ impl Jobs {
         self.single.iter().map(|(at, job)| (*at, job)).merge_by(retired, |a, b| a.0 < b.0)
     }
 
+    /// The states of all the run's `bundles`. It takes no step for each, since open web pages keep asking.
+    pub fn map(&self, bundles: &BundleSet) -> Vec<Stretch> {
+        let stretch = |start: u64, end: u64, job: &Job| Stretch {
+            blocks: BlockRange {
+                start: BundleId(start).first_block(),
+                end: BundleId(end - 1).blocks().end,
+            },
+            state: job.shown_state(),
+        };
+        let retired = self.retired.iter().map(|(all, it)| stretch(all.start, all.end, &it.0));
+        let single = self.single.iter().map(|(at, job)| stretch(at.0, at.0 + 1, job));
+        let in_order = |a: &Stretch, b: &Stretch| a.blocks.start < b.blocks.start;
+        // The jobs of earlier stages are no bundles.
+        let touched = single.merge_by(retired, in_order).filter(|it| bundles.overlaps(it.blocks));
+        let touched = joined(touched);
+        let untouched =
+            bundles.difference(&BundleSet::covering(touched.iter().map(|it| it.blocks)));
+        let state = Job::default().shown_state();
+        let untouched = untouched.ranges().iter().map(|&blocks| Stretch { blocks, state });
+        joined(untouched.merge_by(touched, in_order))
+    }
+
     /// For a job whose verdict has just been shown.
     pub fn retire(&mut self, bundle: BundleId) {
         let job = &self.single[&bundle];
@@ -151,6 +173,14 @@ impl Jobs {
             out.write(stored::put(stored::page_key(run, page), &PageRecord::new(page, stretches)));
         }
     }
+}
+
+fn joined(stretches: impl Iterator<Item = Stretch>) -> Vec<Stretch> {
+    let join = |a: Stretch, b: Stretch| match (a.state, a.blocks.end) == (b.state, b.blocks.start) {
+        true => Ok(Stretch { blocks: BlockRange { end: b.blocks.end, ..a.blocks }, ..a }),
+        false => Err((a, b)),
+    };
+    stretches.coalesce(join).collect()
 }
 
 impl Index<&BundleId> for Jobs {

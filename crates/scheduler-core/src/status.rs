@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use rebundle_model::api::nodes::{CatalogPressure, NodeStatus};
-use rebundle_model::api::runs::{BundleDetail, BundleStatus, RunState, RunStatus, WaitingFor};
+use rebundle_model::api::runs::{
+    BundleDetail, BundleStatus, RunState, RunStatus, Stretch, WaitingFor,
+};
 use rebundle_model::time::{Now, millis};
 use rebundle_model::{BundleId, Problem, RunId, Tick};
 
@@ -37,6 +39,12 @@ impl Scheduler {
     pub fn bundles(&self, run: &RunId) -> Option<Vec<BundleStatus>> {
         let run = self.runs.get(run).filter(|run| run.is_visible())?;
         Some(stored::statuses(run.id(), &run.spec, &run.jobs))
+    }
+
+    /// None unless the run is queued or running.
+    pub fn map(&self, run: &RunId) -> Option<Vec<Stretch>> {
+        let run = self.runs.get(run).filter(|run| run.is_visible())?;
+        Some(run.jobs.map(&run.spec.bundles))
     }
 
     /// None unless the run is queued or running.

@@ -6,7 +6,6 @@
 mod applies;
 mod freshness;
 mod handover;
-mod rounds;
 mod switches;
 mod verdicts;
 
@@ -24,14 +23,13 @@ use rebundle_model::refresh::{Pass, PlanQuestion};
 use rebundle_model::schema::Columns;
 use rebundle_model::state::Change;
 use rebundle_model::{Problem, ProblemKind, RunId, StageName, TableName, UserName};
-use rebundle_node::{Caller, FairSemaphore, Node, State, Turns, now};
+use rebundle_node::{Caller, FairSemaphore, Node, Rounds, RoundsBy, State, Turns, now};
 use rebundle_scheduler_core::refresh::{self, Refresh, Steps};
 use rebundle_scheduler_core::{Command, Submission, Submitted};
 use tokio::sync::{Mutex, MutexGuard, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::freshness::Survey;
-use self::rounds::Rounds;
 use self::verdicts::{Listener, Verdicts};
 use crate::driver::Core;
 use crate::runs::Runs;
@@ -67,6 +65,7 @@ pub struct Refreshes {
     handing_over: Mutex<()>,
     verdicts: Verdicts,
     surveys: Arc<Rounds<Result<Arc<Survey>, Problem>>>,
+    lists: RoundsBy<(), Result<Vec<RefreshStatus>, Problem>>,
     previews: FairSemaphore,
     unfinished: parking_lot::Mutex<BTreeMap<RunId, Arc<Machine>>>,
 }
@@ -155,6 +154,7 @@ impl Refreshes {
             handing_over: Mutex::new(()),
             verdicts: Verdicts::default(),
             surveys: Rounds::new(),
+            lists: RoundsBy::default(),
             previews: FairSemaphore::new("plans", PREVIEWS_AT_ONCE.0, PREVIEWS_AT_ONCE.1),
             unfinished,
         });
@@ -265,7 +265,12 @@ impl Refreshes {
     }
 
     /// Those that are unfinished or have ended lately, newest first.
-    pub async fn list(&self) -> Result<Vec<RefreshStatus>, Problem> {
+    pub async fn list(self: &Arc<Self>) -> Result<Vec<RefreshStatus>, Problem> {
+        let all = self.clone();
+        self.lists.join((), async move { all.read_list().await }).await
+    }
+
+    async fn read_list(&self) -> Result<Vec<RefreshStatus>, Problem> {
         // In this order, one that ends in between is not missed.
         let mut ids: BTreeSet<RunId> = self.unfinished.lock().keys().cloned().collect();
         ids.extend(self.keeping_cancelled_ones_at_work());

@@ -4,17 +4,19 @@
 //! order none can be missed.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_model::api::runs::{
     BundleDetail, BundleStatus, FunctionRun, ListQuery, MAX_LISTED_RUNS, RunLogs, RunStatus,
+    Stretch,
 };
 use rebundle_model::plan::Function;
 use rebundle_model::schema::Column;
 use rebundle_model::state::Record;
-use rebundle_model::{BundleId, Problem, RunId, TableName};
-use rebundle_node::State;
+use rebundle_model::{BundleId, Problem, RunId, RunSeq, TableName};
+use rebundle_node::{RoundsBy, State};
 use rebundle_scheduler_core::{Lookup, stored};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -30,14 +32,25 @@ const SPECS_AT_ONCE: usize = 16;
 pub struct Runs {
     core: Core,
     state: State,
+    /// By the fields of their query. Each open web page asks for one every second.
+    lists: Arc<RoundsBy<(usize, RunSeq), Listed>>,
 }
+
+type Listed = Result<Vec<RunStatus>, Problem>;
 
 impl Runs {
     pub fn new(core: Core, state: State) -> Self {
-        Self { core, state }
+        Self { core, state, lists: Arc::default() }
     }
 
-    pub async fn list(&self, query: ListQuery) -> Result<Vec<RunStatus>, Problem> {
+    pub async fn list(&self, query: ListQuery) -> Listed {
+        let runs = self.clone();
+        self.lists
+            .join((query.newest, query.before), async move { runs.read_list(query).await })
+            .await
+    }
+
+    async fn read_list(&self, query: ListQuery) -> Listed {
         let ListQuery { newest, before } = query;
         if newest > MAX_LISTED_RUNS {
             let message = format!("`newest` is {newest}, and the limit is {MAX_LISTED_RUNS}");
@@ -92,6 +105,16 @@ impl Runs {
         }
         Err(Problem::unavailable(format!("run `{run}` kept changing while it was read"))
             .hint("ask again"))
+    }
+
+    pub async fn map(&self, run: &RunId) -> Result<Vec<Stretch>, Problem> {
+        let id = run.clone();
+        if let Some(map) = self.core.query(move |core, _| core.map(&id)).await? {
+            return Ok(map);
+        }
+        let run = self.status(run).await?.run;
+        let records = self.state.scan(&stored::run_prefix(&run)).await?;
+        decode(move || stored::map(&run, &records)).await
     }
 
     async fn stored_bundles(&self, run: &RunId) -> Result<Vec<BundleStatus>, Problem> {

@@ -27,7 +27,7 @@ use std::ops::Range;
 use itertools::Itertools;
 use rebundle_model::api::runs::{
     BlockBounds, BundleDetail, BundleStatus, FunctionRun, ListQuery, LogEntry, Redo, RunLogs,
-    RunStatus,
+    RunStatus, Stretch,
 };
 use rebundle_model::job::Manifest;
 use rebundle_model::plan::Function;
@@ -266,6 +266,12 @@ pub fn list(
 pub fn bundles(run: &RunId, records: &[Record]) -> Result<Vec<BundleStatus>, Corrupt> {
     let (spec, jobs) = decode_run(run, records)?;
     Ok(statuses(run, &spec, &jobs))
+}
+
+/// Likewise, by stretches.
+pub fn map(run: &RunId, records: &[Record]) -> Result<Vec<Stretch>, Corrupt> {
+    let (spec, jobs) = decode_run(run, records)?;
+    Ok(jobs.map(&spec.bundles))
 }
 
 /// One bundle of an ended run, from the records at its [`bundle_keys`].

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use rebundle_model::catalog_link::{RequestBody, RequestId};
 use rebundle_scheduler_core::Config;
 
-use crate::harness::{Ask, World};
+use crate::harness::{Ask, World, id};
 
 #[test]
 fn a_large_rollback_is_sealed_as_the_catalog_settles_it_also_across_a_takeover() {
@@ -97,4 +97,17 @@ fn a_large_run_is_leased_before_it_has_weighed_all_its_bundles_and_its_costliest
     world.until(|world| world.leases.len() >= 20);
     let costliest = world.leases.iter().position(|(_, task)| task.bundle.0 == 39_999);
     assert!(matches!(costliest, Some(1..)), "{costliest:?}");
+}
+
+#[test]
+fn a_runs_map_gives_each_bundle_its_state_in_the_fewest_stretches() {
+    let mut world = World::new(Config::default(), 4, 8, vec![1; 3000]);
+    world.submit(Ask::new("fix"));
+    for committed in [0, 1, 1000, 2000] {
+        world.until(|world| world.status("fix").counts.committed >= committed);
+        let map = world.scheduler.map(&id("fix")).unwrap();
+        let each = map.iter().flat_map(|it| it.blocks.bundles().map(|at| (at, it.state)));
+        assert!(each.eq(world.bundles("fix").iter().map(|it| (it.job.bundle, it.state))));
+        assert!(map.iter().tuple_windows().all(|(a, b)| a.state != b.state));
+    }
 }

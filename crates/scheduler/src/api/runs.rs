@@ -182,18 +182,7 @@ async fn map(
     Path(run): Path<RunId>,
 ) -> EncodedResult {
     let credit = credit_for_bundles(&app, &node, &caller, &run).await?;
-    let bundles = app.runs.status_with_bundles(&run).await?.bundles.unwrap_or_default();
-    let alone =
-        |bundle: BundleStatus| Stretch { blocks: bundle.job.bundle.blocks(), state: bundle.state };
-    let mut stretches: Vec<_> = bundles.into_iter().map(alone).collect();
-    stretches.dedup_by(|next, kept| {
-        let continues = next.state == kept.state && next.blocks.start == kept.blocks.end;
-        if continues {
-            kept.blocks.end = next.blocks.end;
-        }
-        continues
-    });
-    Ok(credit.encode(stretches))
+    Ok(credit.encode(app.runs.map(&run).await?))
 }
 
 /// Show a run's function, as a request that would run it again

@@ -1,6 +1,7 @@
 //! Lets any number of askers share one costly answer, which is never older than their question.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -47,6 +48,31 @@ impl<T: Clone + Send + Sync + 'static> Rounds<T> {
     }
 }
 
+/// Those of each question that somebody waits for. So a lone asker never meets a rest.
+pub struct RoundsBy<K, T>(Mutex<BTreeMap<K, Weak<Rounds<T>>>>);
+
+impl<K, T> Default for RoundsBy<K, T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Ord, T: Clone + Send + Sync + 'static> RoundsBy<K, T> {
+    /// The `question` must determine what the `work` does, whoever asks.
+    pub async fn join(&self, question: K, work: impl Future<Output = T> + Send + 'static) -> T {
+        let rounds = {
+            let mut all = self.0.lock();
+            all.get(&question).and_then(Weak::upgrade).unwrap_or_else(|| {
+                let rounds = Rounds::new();
+                all.retain(|_, it| it.strong_count() > 0);
+                all.insert(question, Arc::downgrade(&rounds));
+                rounds
+            })
+        };
+        rounds.join(work).await
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicU32, Ordering};
@@ -75,6 +101,18 @@ mod tests {
         let (rounds, begun) = (Rounds::new(), Arc::default());
         let asks = [0, 1, 5, 12, 14].map(|it| ask(&rounds, &begun, it * SECOND));
         assert_eq!(join_all(asks).await, [0, 1, 1, 1, 2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_those_with_one_question_share_a_round_and_a_lone_asker_does_not_wait() {
+        let (rounds, start) = (RoundsBy::default(), Instant::now());
+        let ask = |(question, asker)| rounds.join(question, sleep(SECOND).map(move |()| asker));
+        let asks = [('a', 0), ('a', 1), ('b', 2), ('a', 3)].map(ask);
+        let answers = join_all(asks).await;
+        assert_eq!((answers[2], answers[3]), (2, answers[1]));
+        let before = start.elapsed();
+        assert_eq!(ask(('a', 4)).await, 4);
+        assert_eq!(start.elapsed() - before, SECOND);
     }
 
     #[tokio::test(start_paused = true)]
