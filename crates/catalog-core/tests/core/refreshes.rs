@@ -37,19 +37,39 @@ impl Harness {
     }
 }
 
-#[test]
-fn a_refresh_reads_nothing_anew_for_each_earlier_one() {
+/// The records that a refresh reads.
+struct Cost {
+    anew: usize,
+    /// A server keeps these decoded.
+    shared: usize,
+}
+
+/// Of the 20th refresh and the 200th.
+fn early_and_late_costs() -> [Cost; 2] {
     let mut catalog = with_a_table();
-    let costs = Vec::from_iter((1..=200).map(|bundle| {
+    let mut costs = (1..=200).map(|bundle| {
         catalog.append(bundle);
         catalog.state.shared_read.take();
         let read = catalog.records_read_by(|it| {
             it.refresh(bundle);
             it.tags();
         });
-        read - catalog.state.shared_read.take()
-    }));
-    assert_eq!(costs[199], costs[19]);
+        let shared = catalog.state.shared_read.take();
+        Cost { anew: read - shared, shared }
+    });
+    [costs.nth(19).unwrap(), costs.last().unwrap()]
+}
+
+#[test]
+fn a_refresh_reads_nothing_anew_for_each_earlier_one() {
+    let [early, late] = early_and_late_costs();
+    assert_eq!(late.anew, early.anew);
+}
+
+#[test]
+fn known_issue_a_refresh_looks_at_kept_records_of_each_earlier_one() {
+    let [early, late] = early_and_late_costs();
+    assert!(late.shared >= early.shared + 180, "{} and {}", early.shared, late.shared);
 }
 
 #[test]
