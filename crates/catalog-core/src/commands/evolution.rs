@@ -223,7 +223,7 @@ fn shared_kinds<'a>(
     let (mut present, mut older) = (Vec::new(), Vec::new());
     for Run { opened, .. } in makers {
         let kinds = numbers(&opened.columns);
-        match applied::by(records, opened.table, opened.seq)?.pop().map(|it| it.recipe) {
+        match applied::by(records, opened.table, opened.seq)?.pop().map(|it| (*it.recipe).clone()) {
             Some(recipe) if !recipe.has_present_meaning() => older.push((recipe, kinds)),
             recipe => present.push((recipe.unwrap_or_default(), kinds)),
         }
