@@ -37,10 +37,22 @@ and named files of another partition.
 
 A fork begins at the first block that differs after the last that agrees, even if a later block is the proof. Among shards that would retract the others' sound rows, so there it begins at the proof.
 
+## A reorg whose later files came first
+
+The source then has the new fork's hashes after orphans, and the import takes those to cover the orphans' blocks.
+
+| Option | Why not |
+|---|---|
+| The follower counts rows, and passes `--replace` | It cannot count those of a file that was overwritten, and counts do not show equal rows |
+| The import takes any block that gains rows for a fork | Two exports that each lack other blocks would pass, also by hand |
+| First import the later files with `--from-block`, to make a seam | That loses the sums of an overwritten file in the same bundle |
+| The follower tells the import that the lost hashes are orphans', and the import compares the rows of all other blocks | It would end most of these waits, where the new file also has a block that the old one lacked. It has not been tried |
+| **The follower names the file, and waits** | Chosen. It never passes `--replace`, so every import of its own keeps the rows of each block that keeps its hash |
+
 ## What no follower can know
 
 A file with only new blocks that lands just before its reorg's first file looks like the old fork's last. A fork that comes back looks like a late copy. The follower names both, and waits.
 
 ## Cost
 
-Each look asks for the source's hashes near its end. A local file whose size the source knows is read once more, for its checksums. At a start, the source's files of the last 1,000 blocks are read if the folder lacks them.
+Each look asks for the source's hashes near its end. A local file whose size the source knows is read for its checksums, at a start too, however old it is. At a start, the source's files of the last 1,000 blocks are read if the folder lacks them.

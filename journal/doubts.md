@@ -73,20 +73,29 @@ A block without rows has no hash. So a changed hash now puts every other import 
 | Question | Option | Finding |
 |---|---|---|
 | Are later appends in doubt too? | Yes, as without hashes | Every import with hashes would need an option after every reorg |
-| | **No** | Chosen |
+| | No | Chosen at first. An import that lagged then took a quiet file of the old fork |
+| | Unless the same command has a later row | A folder's files are written at different times, so only a file is one export |
+| | **In the old fork's blocks, before their first file with a row** | Chosen |
+| Where does a file without a range begin? | After the rows before it | A guess: the earlier export may have had those blocks, on the old fork |
+| | **At its first row, or at the `--from-block` before it** | Chosen |
 | Is an import with a later row doubted? | No | With two sparse imports, the second to take a reorg would doubt the first, since nothing records that it is the same reorg |
 | | **In no blocks** | Chosen. That stops no join, and lets the same N name the reorg |
-| What ends a follower's doubt? | Its next file | An exporter that extracts nothing again would pass, and that is the bug |
+| What ends a follower's doubt? | Any later file | It may be from before the reorg |
 | | A file written after the doubt | Both datasets are usually written before either follower looks |
-| | **Having seen the first doubted block written twice** | Chosen |
+| | Only having seen the first doubted block written twice | Chosen at first. An exporter that had nothing to write again stopped its joins for good |
+| | **That, or importing the next file after the doubt was raised** | Chosen |
 
-The cost falls on an exporter that first extracts a quiet block after the reorg, and whose file is imported before the other import takes it. Its folder is byte for byte that of
-one which missed the new fork's rows, so no rule can pass one and stop the other. Its joins wait until the block is written again, or named in `--blocks`. So do those of a follower that was stopped while an overwrite happened.
+An exporter that first extracts a quiet block after the reorg has byte for byte the folder of one that missed the new fork's rows, so no rule can pass one and stop the other.
+Whoever follows a folder relies on its exporter to write a reorg's rows again, or orphans would stay in the same way. So the follower's import says that the exporter has gone on, and the catalog ends the
+doubt in that commit. It takes no `--from-block` for that, whose refusal once ended a follower. An import by hand has no such exporter, and waits for the user's word.
+
+**The generated reorgs cannot demand that imports with hashes never wait.** A quiet import that takes `--from-block N` first has the same files whether the reorg came before its extraction or after, and in the second
+case its join would lack rows. `a_quiet_source_with_hashes_that_came_first_repeats_its_import` plays that. So the judge accepts a hint for such an import only if it has no row at all on the new fork, and was not the last to take the reorg.
 
 ## What is still not seen
 
-- Two appends at the same moment do not compare their shared columns, since neither sees the other's blocks.
-- An import with hashes is not in doubt in the quiet blocks that it gains after another's reorg, nor before a later row in a file whose name gives no range.
+- Appends without hashes whose forks differ in under three shared values. A filtered export can differ as much.
+- An import that has gone on from orphans before another takes the reorg. Its joins and its next import are then stopped, but a function that reads it alone is not.
 - A first import is taken to be on the others' fork. So are new blocks, until some import takes a reorg or [a shared hash differs](bugs/appends-of-two-forks-are-joined.md).
 
 ## Stored records

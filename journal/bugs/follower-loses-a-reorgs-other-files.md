@@ -13,4 +13,4 @@
 **Cost:** A reorg waits until its files reach the source's last one.
 
 **The finder's script** still faults. Its two sources share one cluster, and have the same hashes from block 198 on but other ones at block 95, which no chain can have.
-An import now refuses to follow blocks that another has retracted, so the second follower waits. The tests give each shape a cluster of its own, and an independent test found them as strict.
+An import now refuses to follow blocks that another has retracted, so the second follower waits. `a_reorgs_shards_and_ranges_are_followed_beside_each_other` plays both shapes in one cluster, on one true chain.

@@ -1,13 +1,13 @@
-# A follower passed over a late shard or partition
+# A follower judged a late file by its time
 
-**Found by:** An independent test of the follower's changes, beside 0.8.0.
+**Found by:** An independent test of the follower's changes, and then a review of its first fix.
 
-**How it showed:** A sparse file without a range in its name ended over 1,000 blocks back. The follower named it and went on without its rows, where 0.8.0 imported it. No release had this.
+**How it showed:** A sparse file without a range in its name ended over 1,000 blocks back, and shared no hash with the source. If it was a late partition, the follower went on without its rows. The first fix imported it if it was newer than the source's last files, and so took a late copy of an orphan.
 
-**Cause:** Any such file that shared no hash with the source was taken for a possible orphan, whose reorg was forgotten.
+**Cause:** Nothing but its time told the two apart.
 
-**Fix:** It is imported if it was written after an imported file that ends 1,000 blocks later, since no reorg could reach its blocks by then.
+**Fix:** The follower names the file, and imports nothing until it is moved away or appended by hand.
 
-**Test:** `a_file_far_back_is_imported_if_the_chain_was_far_ahead_when_it_was_written`.
+**Tests:** `a_follower_waits_at_a_file_far_back_that_shares_no_hash_whenever_it_was_written`, which replaces the test that pinned the guess.
 
-**Cost:** A late copy of such an orphan is imported too, as in 0.8.0, if the source never had it and it shares no block with the new fork.
+**Cost:** A sound file of that kind needs one command, where 0.8.0 imported it. A partition whose names give ranges needs none.

@@ -6,7 +6,7 @@
 
 **Cause:** There were five. A new fork's later file had been appended to the old fork, and the import took its hash to cover the orphans. One partition's file was presumed an orphan, though another's shared its hash. A hint repeated an earlier reorg without `--replace`. Two shards' hints named different blocks. And [rows had been doubled](reorg-in-the-store-doubles-rows.md).
 
-**Fix:** The follower passes `--replace` if each row that goes is in a file that another fork's disagrees with, and [no other block has fewer](follower-replaces-rows-by-a-short-file.md). A shared hash keeps a file that the source has. The hints have `--replace`, and one block.
+**Fix:** In the first case the follower [waits, with a hint that works](follower-replaces-rows-by-a-short-file.md). A shared hash keeps a file that the source has. The hints have `--replace`, and one block.
 
 **Tests:** Seeds 104, 124, 127, 139 and 163 of `a_followed_source_has_the_true_chain_whatever_its_exporter_does`, which now plays them by default.
 

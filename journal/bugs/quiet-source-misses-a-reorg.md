@@ -6,8 +6,8 @@
 
 **Cause:** Two imports with hashes raised no doubt on each other, but a block without rows has no hash.
 
-**Fix:** [Those blocks are in doubt](../doubts.md#imports-with-hashes-where-they-are-quiet). A follower ends that once it has seen them written twice.
+**Fix:** [Those blocks are in doubt](../doubts.md#imports-with-hashes-where-they-are-quiet). A follower ends that [with its next file](quiet-follower-stops-its-joins.md).
 
-**Tests:** `a_source_with_hashes_is_in_doubt_where_it_has_no_rows_after_a_fork`, `a_quiet_source_ends_its_doubt_once_its_blocks_are_written_again`. The generated reorgs now accept a hint for an import with hashes, if its last blocks are quiet and it is unchanged or began at another block.
+**Tests:** `a_source_with_hashes_is_in_doubt_where_it_has_no_rows_after_a_fork`, `a_quiet_source_ends_its_doubt_once_its_blocks_are_written_again`. The generated reorgs now accept a hint for an import with hashes, if it has no row on the new fork, came before another, and is unchanged or began at another block.
 
 **Cost:** A quiet import must take each reorg too, and after an import that changes. Each reorg adds a record to the chain's other imports.

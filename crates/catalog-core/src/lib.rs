@@ -34,7 +34,7 @@ pub use guards::{chains, checks, columns, erasure, redo};
 pub use lineage::{coverage, ends, inputs};
 pub use machine::{Catalog, lookups_ahead, rehearse};
 pub use messages::{Action, CheckId, Event, Peer};
-pub use state::doubts::{Doubts, Neighbour, Renewal};
+pub use state::doubts::{Doubts, Neighbour, Quiet, Renewal};
 pub use state::long_reads::{LongRead, LongReadResult, RECORDS_PER_TURN};
 pub use state::notes::{Note, Rare};
 pub use state::retractions::{PresentFiles, Retraction};

@@ -177,7 +177,7 @@ async fn check_against(
     let present = source.1.as_ref().zip(unretracted.as_ref().or(previous.as_ref()));
     let workers = Workers(shared, &reader, ledger);
     if let Some((table, old)) = present.filter(|_| !may_lose_blocks) {
-        let versions = Versions { table, old, new: &import, stamps: &stamps };
+        let versions = Versions { table, old, new: &import, stamps: &stamps, flags };
         if let Some(from) = flags.from_block {
             retraction::refuse_repeat_in_other_files(shared, caller, &versions, from).await?;
         }
@@ -186,7 +186,7 @@ async fn check_against(
     let last_sums = kept_rows::add_sums(workers, present, &import, &mut changed).await?;
     let mut renewal = Renewal::default();
     if let Some((table, old)) = present {
-        let versions = Versions { table, old, new: &import, stamps: &stamps };
+        let versions = Versions { table, old, new: &import, stamps: &stamps, flags };
         (renewal, changed) =
             versions.renewal(shared, caller, (&mut retraction, named), changed).await?;
         if flags.replace {

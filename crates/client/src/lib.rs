@@ -287,13 +287,14 @@ impl Client {
             allow_missing_shards,
             allow_other_chain,
             vouch,
+            followed,
         } = flags;
         let from_block = from_block.map(|it| format!("&from_block={it}")).unwrap_or_default();
         let path = format!(
             "tables/{table}/import?revision={revision}&append={append}&replace={replace}\
              &allow_duplicates={allow_duplicates}&allow_missing_columns={allow_missing_columns}\
              &allow_missing_shards={allow_missing_shards}&allow_other_chain={allow_other_chain}\
-             &vouch={vouch}{from_block}"
+             &vouch={vouch}&followed={followed}{from_block}"
         );
         let put = |path| Request::new(Method::PUT, path, Effect::Idempotent).taking(READING);
         let pages = import_pages::cut(&import.listing.files);

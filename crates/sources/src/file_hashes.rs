@@ -16,11 +16,9 @@ use crate::columns::{block_hash, find, merge, parent_hash, reads_as};
 use crate::stores::footer;
 use crate::{blocks, columns};
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct FileHashes {
     pub blocks: BTreeMap<u64, Fingerprint>,
-    /// How many rows each of those has, in order.
-    pub rows: Vec<u32>,
     /// The hash that its first block names as its parent's.
     pub parent: Option<Fingerprint>,
 }
@@ -60,7 +58,7 @@ pub async fn read(
     let parent = parent_hash(&columns).map(|it| as_known(it, known));
     let mut wanted = blocks::column(&columns, block_column);
     wanted.extend(parent.iter().chain([&hash]).cloned());
-    let (mut first, mut rows) = (None, BTreeMap::<i64, u32>::new());
+    let mut first = None;
     let add = |batch: &RecordBatch, blocks: &[i64]| {
         let of = |column: &SourceColumn| {
             let found = fingerprints(&batch[&column.name]);
@@ -68,9 +66,8 @@ pub async fn read(
             found.map(|it| it.into_iter().map(short))
         };
         let hashes = of(&hash).map_err(|it| Problem::invalid(it.to_string()))?;
-        for (count, (block, hash)) in zip(blocks, hashes).dedup_with_count() {
+        for (block, hash) in zip(blocks, hashes).dedup() {
             let Some(hash) = hash else { continue };
-            *rows.entry(*block).or_default() += count as u32;
             if *all.blocks.entry(*block as u64).or_insert(hash) != hash {
                 return Err(Problem::invalid(format!("it gives block {block} two hashes"))
                     .hint("a followed file has one fork of one chain; move it away"));
@@ -86,11 +83,7 @@ pub async fn read(
         return Err(Problem::invalid(format!("{name} has only empty block hashes"))
             .hint("extract it again"));
     }
-    Ok(Some(FileHashes {
-        rows: rows.into_values().collect(),
-        parent: first.and_then(|it| it.1),
-        ..all
-    }))
+    Ok(Some(FileHashes { parent: first.and_then(|it| it.1), ..all }))
 }
 
 /// A source may read bytes as hex text, or backwards.

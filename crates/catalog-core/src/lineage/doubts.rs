@@ -12,16 +12,24 @@ use crate::state::load;
 use crate::state::records::Table;
 use crate::state::txn::Txn;
 
-/// An import beside this one may have taken a reorg since the `renewal` was checked, so that nobody has compared
-/// the two. That is no refusal: the revision is not used up, and the request's next try is checked anew.
+/// An import beside this one may have taken a reorg or gained blocks since the `renewal` was checked, so that nobody has
+/// compared the two. That is no refusal: the revision is not used up, and the request's next try is checked anew.
 pub(crate) fn require_compared(txn: &Txn, import: &Table, renewal: &Renewal) -> Result<()> {
-    let Some(from) = renewal.from else { return Ok(()) };
-    let neighbours = Vec::from_iter(renewal.neighbours.iter().map(|it| it.import));
-    let leaders = Doubts::leaders(txn, (import.id, from), &neighbours)?;
-    if leaders.iter().all(|it| renewal.leaders.contains(it)) {
+    let mut is_compared = true;
+    if let Some(from) = renewal.from {
+        let neighbours = Vec::from_iter(renewal.neighbours.iter().map(|it| it.import));
+        let leaders = Doubts::leaders(txn, (import.id, from), &neighbours)?;
+        is_compared = leaders.iter().all(|it| renewal.leaders.contains(it));
+    }
+    for &(other, block) in &renewal.behind {
+        if let Some(now) = load::whole_table(txn, other)? {
+            is_compared &= coverage::of(txn, &now)?.known.end() <= block;
+        }
+    }
+    if is_compared {
         return Ok(());
     }
-    let message = format!("another import took a reorg while `{}` was being checked", import.name);
+    let message = format!("another import changed while `{}` was being checked", import.name);
     Err(Problem::unavailable(message).hint("nothing has changed; send the request again"))
 }
 
@@ -37,7 +45,7 @@ pub(crate) fn renew(txn: &mut Txn, import: &Table, renewal: &Renewal) -> Result<
         }
     }
     let others = renewal.neighbours.iter().chain(renewal.rivals.iter().map(|it| &it.0));
-    let imports = others.map(|it| it.import).chain(renewal.quiet.iter().map(|it| it.0));
+    let imports = others.map(|it| it.import).chain(renewal.quiet.iter().map(|it| it.import));
     let end = coverage::of(txn, import)?.known.end();
     Ledger::edit(txn, imports.chain([import.id]), |it| {
         it.renew((import.id, import.version), end, &renewal)

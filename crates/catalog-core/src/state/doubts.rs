@@ -5,7 +5,8 @@
 //! files may be older than the reorg. Each ends it by naming those blocks in an import. If it does so from N
 //! too, it has taken the same reorg, and raises no doubt on those that have.
 //!
-//! Where both have hashes, only the blocks are in doubt in which the other has no rows to show its fork.
+//! Where both have hashes, only the blocks are in doubt in which the other has no rows to show its fork. A follower
+//! ends its doubts on its exporter's word.
 
 use std::collections::BTreeMap;
 
@@ -44,6 +45,10 @@ pub struct Doubt {
     /// Where its blocks ended. None if later ones are not in doubt.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     had_until: Option<u64>,
+    /// For an import with hashes, the old fork's blocks that it lacked. They are in doubt if they come without a row
+    /// to show their fork.
+    #[serde(default, skip_serializing_if = "BlockSet::is_empty")]
+    unseen: BlockSet,
     /// A column that both imports have shows two forks.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_disputed: bool,
@@ -65,10 +70,24 @@ pub struct Renewal {
     pub neighbours: Vec<Neighbour>,
     /// Those that it has been compared with.
     pub leaders: Vec<Leader>,
-    /// The other imports that have hashes, each with the blocks in which none of those shows its fork.
-    pub quiet: Vec<(TableId, BlockSet)>,
+    pub quiet: Vec<Quiet>,
+    /// The blocks whose fork a hash of their own new file shows.
+    pub shown: BlockSet,
+    /// A follower's exporter has gone on from the blocks before this one, or has written them again.
+    pub followed_until: u64,
+    /// The other imports that would have been compared with it, had they had that block.
+    pub behind: Vec<(TableId, u64)>,
     /// Without any reorg, a shared column shows each of these to be on another fork, from that block on.
     pub rivals: Vec<(Neighbour, u64)>,
+}
+
+/// Another import with hashes, and where none of those shows its fork.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Quiet {
+    pub import: TableId,
+    pub blocks: BlockSet,
+    /// See [`Doubt::unseen`].
+    pub unseen: BlockSet,
 }
 
 /// An import that another claims to catch up with.
@@ -98,15 +117,24 @@ impl Doubt {
             blocks: between(from, on.end),
             until: Some(until),
             had_until: Some(on.end),
+            unseen: BlockSet::default(),
             is_disputed: on.is_disputed,
             cleared: Vec::new(),
         }
     }
 
     /// One without `blocks` stops no join, and tells later which imports have taken the same reorg.
-    fn in_blocks(taken_by: (TableId, TableVersion), from: u64, blocks: &BlockSet) -> Self {
-        let (from, blocks, cleared) = (Some(from), blocks.clone(), Vec::new());
-        Self { taken_by, from, blocks, until: None, had_until: None, is_disputed: false, cleared }
+    fn of_quiet(taken_by: (TableId, TableVersion), from: u64, on: &Quiet) -> Self {
+        Self {
+            taken_by,
+            from: Some(from),
+            blocks: on.blocks.clone(),
+            until: None,
+            had_until: None,
+            unseen: on.unseen.clone(),
+            is_disputed: false,
+            cleared: Vec::new(),
+        }
     }
 
     pub fn from(&self) -> u64 {
@@ -121,7 +149,7 @@ impl Doubt {
     /// With those that the import has yet to gain. The doubt has ended once there are none.
     fn awaited(&self) -> BlockSet {
         let until = self.until.unwrap_or(0).max(self.from().saturating_add(1));
-        self.unrenewed(self.blocks.union(&between(self.from(), until)))
+        self.unrenewed(self.blocks.union(&self.unseen).union(&between(self.from(), until)))
     }
 
     /// For an import whose blocks now have that `end`.
@@ -129,6 +157,17 @@ impl Doubt {
         if let Some(had_until) = self.had_until.filter(|_| !self.awaited().is_empty()) {
             self.blocks = self.blocks.union(&between(had_until.max(self.from()), end));
         }
+        let gained = self.unrenewed(self.unseen.intersection(&between(0, end)));
+        self.blocks = self.blocks.union(&gained);
+    }
+
+    /// Those of the unseen blocks whose fork is `shown`, or that follow such a one.
+    fn seen(&self, shown: &BlockSet) -> BlockSet {
+        let unseen = self.unrenewed(self.unseen.difference(&self.blocks));
+        let each = unseen.ranges().iter().filter_map(|&blocks| {
+            Some(BlockRange { start: shown.intersection(&blocks.into()).hull()?.start, ..blocks })
+        });
+        each.collect()
     }
 
     fn unrenewed(&self, blocks: BlockSet) -> BlockSet {
@@ -145,13 +184,18 @@ impl Doubt {
         let awaited = [&*self, &later].into_iter().filter(|it| !it.awaited().is_empty());
         let open = awaited.fold(BlockSet::default(), |all, it| {
             let grows = it.had_until.is_some();
-            all.union(&if grows { it.unrenewed(onwards(it.from())) } else { it.open() })
+            all.union(&it.unrenewed(if grows {
+                onwards(it.from())
+            } else {
+                it.blocks.union(&it.unseen)
+            }))
         });
         let named = [&*self, &later].map(|it| (it.awaited().is_empty(), it.from()));
         self.from = named.into_iter().min().map(|it| it.1);
         self.until = self.until.max(later.until).max(Some(later.from().saturating_add(1)));
         self.had_until = self.had_until.or(later.had_until);
         self.blocks = self.blocks.union(&later.blocks);
+        self.unseen = self.unseen.union(&later.unseen);
         self.cleared = vec![(version, onwards(0).difference(&open))];
     }
 }
@@ -258,6 +302,9 @@ impl Ledger {
             if same.is_empty() && !renewal.is_reorg {
                 renewed = renewed.difference(&onwards(end.max(doubt.blocks.end())));
             }
+            let followed = between(0, if doubt.is_disputed { 0 } else { renewal.followed_until });
+            renewed = renewed.union(&doubt.awaited().intersection(&followed));
+            renewed = renewed.union(&doubt.seen(&renewal.shown));
             doubt.cleared.extend((!renewed.is_empty()).then_some((version, renewed)));
             doubt.grow(end);
         }
@@ -268,7 +315,7 @@ impl Ledger {
         let unhashed = renewal.neighbours.iter().filter(|it| renewal.is_reorg || it.is_disputed);
         let unhashed =
             unhashed.map(|it| (it.import, Doubt::new(taken_by, from, renewal.until, it)));
-        let quiet = renewal.quiet.iter().map(|it| (it.0, Doubt::in_blocks(taken_by, from, &it.1)));
+        let quiet = renewal.quiet.iter().map(|it| (it.import, Doubt::of_quiet(taken_by, from, it)));
         for (other, doubt) in unhashed.chain(quiet) {
             let doubts = self.of(other);
             // It is recorded as ended, so that undoing that version opens it.

@@ -10,7 +10,7 @@ use rebundle_catalog_core::records::Table;
 use rebundle_catalog_core::{
     Doubts, Records, Renewal, Result, Retraction, block_hashes, chains, read,
 };
-use rebundle_model::api::tables::Import;
+use rebundle_model::api::tables::{Import, ImportFlags};
 use rebundle_model::chains::Divergence;
 use rebundle_model::inspection::CompareCopies;
 use rebundle_model::inspection_link::Asker;
@@ -31,6 +31,7 @@ pub struct Versions<'a> {
     pub old: &'a Import,
     pub new: &'a Import,
     pub stamps: &'a Stamps,
+    pub flags: ImportFlags,
 }
 
 impl Versions<'_> {
@@ -51,9 +52,13 @@ impl Versions<'_> {
             };
             (*retraction, changed) = stored::read(&shared.state, find).await?;
         }
+        let known = self.old.listing.coverage().known;
+        let followed_until = if self.flags.followed { known.end() } else { 0 };
+        let own = Renewal { shown: self.shown(), followed_until, ..Renewal::default() };
         let Some(retraction) = retraction else {
-            let rivals = self.rivals(shared, caller).await?;
-            return Ok((Renewal { blocks: named, rivals, ..Renewal::default() }, changed));
+            let mut renewal = Renewal { blocks: named, ..own };
+            self.find_rivals(shared, caller, &mut renewal).await?;
+            return Ok((renewal, changed));
         };
         let (from, id, stamps) = (retraction.blocks.start, table.id, self.stamps.clone());
         let find = move |it: &dyn Records| {
@@ -65,7 +70,6 @@ impl Versions<'_> {
         let (neighbours, leaders, declared) = stored::read(&shared.state, find).await?;
         let is_stamp = |it: &SourceColumn| declared.contains(&it.name);
         let (mut renewed, mut is_reorg) = (retraction.taken(), true);
-        let known = self.old.listing.coverage().known;
         let mut fork = Some(from);
         if is_declared {
             renewed = BlockRange { start: from, end: u64::MAX }.into();
@@ -77,15 +81,17 @@ impl Versions<'_> {
             is_reorg =
                 found.first_change.is_some() || !found.unread.is_empty() || known.end() <= from;
         }
+        let quiet = self.quiet_imports(shared, fork).await?;
+        let behind = quiet.iter().filter_map(|it| Some((it.import, it.unseen.hull()?.start)));
         let mut renewal = Renewal {
             blocks: renewed.union(&named),
             from: Some(from),
             until: known.end().max(self.new.listing.coverage().known.end()),
             is_reorg,
-            neighbours: Vec::new(),
             leaders,
-            quiet: self.quiet_imports(shared, fork).await?,
-            rivals: Vec::new(),
+            behind: behind.collect(),
+            quiet,
+            ..own
         };
         for (table, mut other) in neighbours {
             if from < other.end && renewal.leaders.iter().any(|it| it.import == table.id) {

@@ -50,7 +50,7 @@ pub async fn apply(
     let lost = earlier.iter().fold(BlockSet::default(), |all, brought| {
         all.union(&lost_by_a_repeat(previous, import, (from, brought.as_deref())))
     });
-    if !flags.replace {
+    if !flags.replace && !is_a_followers_without_rows(import, from, flags) {
         refuse_repeat(name, from, &lost)?;
     }
     if !flags.allow_other_chain {
@@ -93,6 +93,11 @@ pub async fn apply(
     Ok(Retraction { alone, former, uncompared, ..retraction })
 }
 
+/// No file tells such an import from an earlier one at that block, but a follower has chosen it for the present source.
+fn is_a_followers_without_rows(import: &Import, from: u64, flags: ImportFlags) -> bool {
+    flags.followed && import.listing.files.iter().all(|it| it.rows == 0 || it.blocks.end <= from)
+}
+
 /// Refuses copies with other rows, and gives the bundles in which that cannot be known.
 async fn compare(shared: &Shared, caller: &Caller, question: CompareCopies) -> Result<BundleSet> {
     let keys = super::keys_of(caller, shared.node.settings())?;
@@ -122,13 +127,14 @@ fn refuse_repeat(name: &TableName, from: u64, lost: &BlockSet) -> Result<()> {
 pub async fn refuse_repeat_in_other_files(
     shared: &Shared,
     caller: &Caller,
-    versions @ Versions { table, old, new, .. }: &Versions<'_>,
+    versions @ Versions { table, old, new, flags, .. }: &Versions<'_>,
     from: u64,
 ) -> Result<()> {
     let id = table.id;
     let earlier =
         stored::read(&shared.state, move |it| Retraction::brought_from(it, id, from)).await?;
-    let Some(brought) = earlier.last().map(|it| it.as_deref().unwrap_or_default()) else {
+    let earlier = earlier.last().filter(|_| !is_a_followers_without_rows(new, from, *flags));
+    let Some(brought) = earlier.map(|it| it.as_deref().unwrap_or_default()) else {
         return Ok(());
     };
     let end = new.listing.files.iter().map(|it| span(it).end).fold(from, u64::max);

@@ -219,6 +219,9 @@ pub struct ImportFlags {
     /// The files hold every row of the blocks that the listing covers and is not unsure of. Without
     /// this, it is unsure of all that their names and rows do not vouch for.
     pub vouch: bool,
+    /// The exporter writes a reorg's blocks again, and has written the source's twice, or has gone on from them. That
+    /// ends the doubts which other imports' reorgs have raised there.
+    pub followed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

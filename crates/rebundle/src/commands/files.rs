@@ -188,6 +188,7 @@ pub async fn import(global: &Global, args: ImportArgs) -> anyhow::Result<()> {
         allow_other_chain: args.allow_other_chain,
         from_block: args.from_block,
         vouch: true,
+        ..ImportFlags::default()
     };
     let block_column = block_column.or(args.lookup.then(|| NO_BLOCK_COLUMN.into()));
     let draft = DraftOptions {

@@ -177,18 +177,19 @@ impl Change<'_> {
                 Summed::default(),
             ),
         };
-        let unread = BundleSet::covering(had.unread.iter().map(|it| it.blocks))
-            .intersection(&wanted.bundles());
-        let differs = |it: &BundleId| had.sums.of_bundle(*it).rows != has.sums.of_bundle(*it).rows;
-        let open: BundleSet = wanted.bundles().difference(&unread).iter().filter(differs).collect();
-        let open = wanted.intersection(&(&open).into());
+        let rest = BlockSet::from_iter(had.unread.iter().map(|it| it.blocks)).difference(&passed);
+        let differs = |it: &BundleId| {
+            rest.overlaps(it.blocks())
+                || had.sums.of_bundle(*it).rows != has.sums.of_bundle(*it).rows
+        };
+        let open: BundleSet = wanted.bundles().iter().filter(differs).collect();
+        let open = wanted.intersection(&(&open).into()).difference(&rest);
         let question = FindRows {
             old: Excerpt { columns, ..excerpt(old, &files.gone, open.clone()) },
             new: excerpt(new, &files.came, open),
         };
         let mut missing = readers.find_rows(question).await?;
 
-        let rest = BlockSet::from(&unread).difference(&passed);
         let fewer = self.fewer_rows(&rest, &had.unread);
         let mut unproven = match is_snapshot {
             true => self.uncounted(&rest),

@@ -329,7 +329,15 @@ impl Cut {
         let (lost, blocks) = (BlockSet::from(lost), others.iter().map(|it| it.input.file.blocks));
         let blocks = BlockSet::from_iter(blocks).intersection(&earlier.into()).difference(&lost);
         let before = Source { version: &readable, ..source };
-        before.refuse_new_rows(&others, &blocks).await?;
+        // A file that an earlier reorg has cut may lie beside a later extraction of its rows.
+        let was_cut = |it: &File| {
+            it.input.file.mark().is_some_and(|it| previous.listing.passed_over.contains(&it))
+        };
+        let (cut_before, new): (Vec<_>, Vec<_>) = others.iter().cloned().partition(was_cut);
+        for files in cut_before.chunks(1).chain([&*new]) {
+            let own = BlockSet::from_iter(files.iter().map(|it| it.input.file.blocks));
+            before.refuse_new_rows(files, &blocks.intersection(&own)).await?;
+        }
         if is_chosen && !others.is_empty() {
             before.refuse_new_values(&others, &blocks).await?;
         }

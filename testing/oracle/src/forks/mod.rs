@@ -123,13 +123,14 @@ impl Game {
             });
             // Rows that are the same on both forks do not show which one they were extracted from.
             let may_be_in_doubt = |it: &(Source, usize)| {
-                // Nor does a hash show the fork of the quiet blocks after it.
-                let last = before.tip().min(self.chain.tip()) - 1..self.chain.tip();
-                let is_quiet = self.chain.rows(it.0.dataset, last).next().is_none();
-                from.filter(|_| lacks_hashes || is_quiet).is_some_and(|from| {
+                from.is_some_and(|from| {
                     let [old, new] = [before, &self.chain]
                         .map(|chain| chain.rows(it.0.dataset, from..before.tip().min(chain.tip())));
-                    !is_one_block || old.eq(new)
+                    // Without a row on the new fork it has no hash of that. So if it came first, its files may as
+                    // well be from before the reorg.
+                    let is_unproved = it.0.dataset != self.sources[2].dataset
+                        && self.chain.rows(it.0.dataset, from..self.chain.tip()).next().is_none();
+                    (lacks_hashes || is_unproved) && (!is_one_block || old.eq(new))
                 })
             };
             let Some((source, block)) = hinted.filter(may_be_in_doubt) else {

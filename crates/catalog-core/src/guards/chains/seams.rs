@@ -4,7 +4,7 @@
 //! do not follow old ones which that has retracted.
 
 use itertools::{Itertools, iproduct};
-use rebundle_model::{BUNDLE_BLOCKS, BlockSet, BundleSet, Problem};
+use rebundle_model::{BlockSet, BundleSet, Problem};
 
 use super::doubts::chains_in;
 use super::input::Input;
@@ -18,6 +18,8 @@ use crate::{Records, Result};
 
 /// So many of its bundles are compared on either side of its first new block.
 const BUNDLES_AROUND: usize = 2;
+/// So are those after so many of the other's last reorgs, which it may have taken after this import went on.
+const LATE_REORGS: usize = 16;
 
 /// For the version of an `import` with these `stamps`, in which these blocks are `new`.
 pub fn refuse_to_follow_orphans(
@@ -42,8 +44,8 @@ pub fn refuse_to_follow_orphans(
             if let Some(from) = orphaned_from(records, [own, its], start)? {
                 let (name, other) = (&import.name, &other.name);
                 return Err(Problem::conflict(format!(
-                    "these files do not follow `{name}`: they are on the fork that `{other}` has \
-                     taken from block {from}, and `{name}` still has the orphans of that reorg"
+                    "these files do not follow `{name}`: it would go on with the fork that `{other}` has \
+                     taken from block {from}, but still has the orphans of that reorg"
                 ))
                 .hint(format!(
                     "extract it again from block {from}, and import that with `--from-block {from}`. \
@@ -62,29 +64,35 @@ fn orphaned_from(
     [own, other]: [&Input; 2],
     start: u64,
 ) -> Result<Option<u64>> {
-    let both = own.with_hashes.intersection(&other.with_hashes);
-    let earlier = both.intersection(&blocks_before(start).bundles());
-    let later = both.intersection(&onwards(start));
-    let seam = earlier.iter().rev().take(BUNDLES_AROUND).chain(later.iter().take(BUNDLES_AROUND));
-    let seam = BundleSet::covering(seam.map(|it| it.blocks()));
-    let hashes = |its: &Input| {
-        let all = chains::by_block(chains::hashes(records, [own, its], &seam)?);
-        Result::Ok(all.filter(|it| it.1 != 0 && it.2 != 0).collect_vec())
-    };
-    let present = hashes(other)?;
-    let is_recent = |block: u64| (start.saturating_sub(BUNDLE_BLOCKS)..start).contains(&block);
-    let last = present.iter().rfind(|it| it.0 < start).map(|it| it.0);
-    let differs = present.iter().find(|it| it.1 != it.2 && (is_recent(it.0) || Some(it.0) == last));
-    let Some(&(block, ..)) = differs else { return Ok(None) };
-    if !present.iter().any(|it| it.0 >= start && it.1 == it.2) {
+    let retractions = Retractions::load(records, other.import)?;
+    let reorgs =
+        retractions.standing().rev().filter_map(|it| Some((it.changed().hull()?.start, it)));
+    let reorgs = reorgs.filter(|it| it.0 < start).collect_vec();
+    if reorgs.is_empty() {
         return Ok(None);
     }
-    for reorg in Retractions::load(records, other.import)?.standing().rev() {
-        if let Some(changed) = reorg.changed().hull().filter(|it| it.start <= block)
-            && let Some(former) = other.with_stamps(records, &reorg.former.within(&seam))?
-            && hashes(&former)?.iter().any(|it| it.0 == block && it.1 == it.2)
+    let both = own.with_hashes.intersection(&other.with_hashes);
+    let earlier = both.intersection(&blocks_before(start).bundles());
+    let mut near = earlier.iter().rev().take(BUNDLES_AROUND).collect_vec();
+    for block in reorgs.iter().take(LATE_REORGS).map(|it| it.0).chain([start]) {
+        near.extend(both.intersection(&onwards(block)).iter().take(BUNDLES_AROUND));
+    }
+    let near = BundleSet::covering(near.iter().map(|it| it.blocks()));
+    let hashes = |its: &Input, bundles: &BundleSet| {
+        let all = chains::by_block(chains::hashes(records, [own, its], bundles)?);
+        Result::Ok(all.filter(|it| it.1 != 0 && it.2 != 0).collect_vec())
+    };
+    let present = hashes(other, &near)?;
+    let agreed = present.iter().rfind(|it| it.1 == it.2).map_or(0, |it| it.0);
+    let differing = present.iter().filter(|it| it.1 != it.2 && it.0 < start.min(agreed));
+    let differing = BlockSet::of_blocks(differing.map(|it| it.0));
+    for (from, reorg) in reorgs {
+        let bundles = differing.intersection(&reorg.changed()).bundles();
+        if !bundles.is_empty()
+            && let Some(former) = other.with_stamps(records, &reorg.former.within(&bundles))?
+            && hashes(&former, &bundles)?.iter().any(|it| it.1 == it.2 && differing.contains(it.0))
         {
-            return Ok(Some(changed.start));
+            return Ok(Some(from));
         }
     }
     Ok(None)

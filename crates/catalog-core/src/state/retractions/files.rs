@@ -38,6 +38,12 @@ impl Retraction {
             .collect())
     }
 
+    /// The block of the last `--from-block` that began no later than this one.
+    pub fn last_seam(records: &dyn Records, source: TableId, block: u64) -> Result<Option<u64>> {
+        let all = Retractions::load(records, source)?;
+        Ok(all.declared().map(|it| it.blocks.start).filter(|it| *it <= block).last())
+    }
+
     /// The blocks of those of the `passed` files that are not proved to be orphans. Hashes prove it, and so
     /// do `present` files of all the blocks of one that was no shard.
     pub fn unreplaced(

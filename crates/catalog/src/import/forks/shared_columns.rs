@@ -2,7 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rebundle_catalog_core::records::{Table, TableKind};
-use rebundle_catalog_core::{Doubts, Neighbour, Records, Result, chains, read};
+use rebundle_catalog_core::{Doubts, Neighbour, Records, Renewal, Result, chains, read};
 use rebundle_model::BlockRange;
 use rebundle_model::inspection::{Excerpt, MatchValues};
 use rebundle_model::inspection_link::Asker;
@@ -40,15 +40,16 @@ impl Versions<'_> {
         Ok(self.first_mismatch(shared, caller, (other, blocks), false).await?.is_some())
     }
 
-    /// For a version without a reorg: the imports that its new blocks show to be on another fork, and from where.
-    pub(super) async fn rivals(
+    /// For a version without a reorg. Gives its `renewal` the imports that its new blocks show to be on another fork.
+    pub(super) async fn find_rivals(
         &self,
         shared: &Shared,
         caller: &Caller,
-    ) -> Result<Vec<(Neighbour, u64)>> {
+        renewal: &mut Renewal,
+    ) -> Result<()> {
         let [had, end] = [self.old, self.new].map(|it| it.listing.coverage().known.end());
         if end <= had || !self.new.columns.iter().any(is_a_hash) {
-            return Ok(Vec::new());
+            return Ok(());
         }
         let (table, stamps) = (self.table.clone(), self.stamps.clone());
         let find = move |it: &dyn Records| {
@@ -58,10 +59,7 @@ impl Versions<'_> {
             };
             let mut found = Vec::new();
             for (other, neighbour) in chains::neighbours(it, (&table, &stamps), had, false)? {
-                if had < neighbour.end
-                    && !doubts(table.id, other.id)?
-                    && !doubts(other.id, table.id)?
-                {
+                if !doubts(table.id, other.id)? && !doubts(other.id, table.id)? {
                     found.push((other, neighbour));
                 }
             }
@@ -73,9 +71,14 @@ impl Versions<'_> {
             let found = self.first_mismatch(shared, caller, (&table, blocks), true).await?;
             Result::Ok(found.map(|from| (Neighbour { is_disputed: true, ..other }, from)))
         };
-        let each = stream::iter(stored::read(&shared.state, find).await?).map(compare);
+        let mut others = stored::read(&shared.state, find).await?;
+        let behind = others.iter().map(|it| &it.1).filter(|it| it.end < end);
+        renewal.behind = behind.map(|it| (it.import, it.end.max(had))).collect();
+        others.retain(|it| had < it.1.end);
+        let each = stream::iter(others).map(compare);
         let found: Vec<_> = each.buffered(COMPARED_AT_ONCE).try_collect().await?;
-        Ok(found.into_iter().flatten().collect())
+        renewal.rivals = found.into_iter().flatten().collect();
+        Ok(())
     }
 
     /// Among these `blocks`. None too if they share no column.

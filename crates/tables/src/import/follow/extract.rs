@@ -73,6 +73,12 @@ impl Extract {
         self.claimed.filter(|_| !self.label.is_part)
     }
 
+    /// Whether their names make them two shards of the same blocks.
+    pub fn is_a_sibling_of(&self, other: &Self) -> bool {
+        let (a, b) = (&self.label, &other.label);
+        a.blocks.is_some() && (a.blocks, &a.series) == (b.blocks, &b.series) && a.shard != b.shard
+    }
+
     pub fn is_whole(&self) -> bool {
         self.span.end <= self.until
     }

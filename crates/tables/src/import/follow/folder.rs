@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use itertools::Itertools;
-use rebundle_model::BlockRange;
 use rebundle_model::api::tables::Import;
+use rebundle_model::layout::UploadKey;
 use rebundle_model::schema::SourceColumn;
 use rebundle_model::table::{FileMark, SourceFile, TableVersion};
 use rebundle_sources::draft::Found;
@@ -13,7 +14,6 @@ use rebundle_sources::file_hashes::{self, FileHashes};
 use rebundle_sources::names;
 
 use super::LONGEST_REORG;
-use super::extract::rows_of;
 use super::source::{Remembered, end_of, identity};
 use crate::import::cut::examine;
 use crate::steps::concurrently;
@@ -26,6 +26,8 @@ pub struct Folder {
     pub files: BTreeMap<String, Seen>,
     /// The source's columns in which their hashes were read.
     read_in: Vec<SourceColumn>,
+    /// The latest time of a file, at the last look.
+    newest: Option<SystemTime>,
 }
 
 pub struct Seen {
@@ -39,6 +41,7 @@ pub struct Seen {
     pub is_futile_at: Option<TableVersion>,
 }
 
+#[derive(PartialEq)]
 pub enum State {
     HalfWritten,
     Read(Arc<FileHashes>),
@@ -75,21 +78,35 @@ impl Folder {
                 (history.clone(), block_column.to_owned(), self.read_in.clone());
             async move {
                 let mut state = State::Settled;
-                if !history.has_by_name(&found) {
+                if !history.has(&found, &block_column).await {
                     let input = (&*found.name, found.input());
-                    state = match file_hashes::read(input, &block_column, &columns).await? {
-                        Some(read) if history.has_by_rows(&found, &read) => State::Settled,
-                        Some(read) => State::Read(read.into()),
-                        None => State::HalfWritten,
-                    };
+                    let read = file_hashes::read(input, &block_column, &columns).await?;
+                    state = read.map_or(State::HalfWritten, |it| State::Read(it.into()));
                 }
                 let seen = Seen { found, state, mark: None, is_tried: false, is_futile_at: None };
                 Ok((seen.found.name.clone(), seen))
             }
         };
-        let new = found.iter().filter(|it| !self.files.contains_key(&it.name)).cloned().collect();
-        let new = concurrently(new, || (), read).await?;
-        self.files.extend(new);
+        // Where times are whole seconds, a local file can change unseen in the second of the last look.
+        let last = std::mem::replace(
+            &mut self.newest,
+            found.iter().map(|it| it.meta.last_modified.into()).max(),
+        );
+        let may_have_changed = |Found { bucket, meta, .. }: &Found| {
+            let time = meta.last_modified;
+            bucket.is_none() && time.timestamp_subsec_nanos() == 0 && Some(time.into()) == last
+        };
+        let new =
+            found.iter().filter(|it| !self.files.contains_key(&it.name) || may_have_changed(it));
+        for (name, seen) in concurrently(new.cloned().collect(), || (), read).await? {
+            if self
+                .files
+                .get(&name)
+                .is_none_or(|it| it.state != seen.state && it.state != State::Settled)
+            {
+                self.files.insert(name, seen);
+            }
+        }
         Ok(())
     }
 
@@ -131,8 +148,12 @@ impl Folder {
         let mut standings = HashMap::new();
         for (name, Seen { found, state, mark, .. }) in &self.files {
             let State::Read(read) = state else { continue };
-            // One in the store that has been written again must be imported again, even with the same rows.
-            let is_its_own = |it: &&SourceFile| it.key != found.meta.location.as_ref();
+            // One in the store that has been written again or moved must be imported again, even with the same rows.
+            let is_its_own = |it: &&SourceFile| {
+                it.key != found.meta.location.as_ref()
+                    && (UploadKey::parse(&it.key).is_some()
+                        || self.files.contains_key(&names::shown(it)))
+            };
             let own =
                 in_place(found).or(mark.and_then(|it| listed.get(&it).copied().filter(is_its_own)));
             let standing = match (own, mark) {
@@ -151,14 +172,14 @@ impl Folder {
     }
 }
 
-/// Tells the files that need not be read, or a follower would start by reading the hashes of all history.
+/// Tells the files whose hashes need not be read, or a follower would start by holding those of all history.
 #[derive(Default)]
 struct History {
     keep_from: u64,
     /// The ETags of old files in the store, by their names.
     in_place: HashMap<String, String>,
-    /// The names, sizes and rows' blocks of old uploads.
-    uploads: HashMap<(String, u64), BlockRange>,
+    /// The marks of all old files, by their sizes.
+    marks: HashMap<u64, Vec<FileMark>>,
 }
 
 impl History {
@@ -170,24 +191,22 @@ impl History {
         Self {
             keep_from: listing.keep_from.unwrap_or(0),
             in_place: old.clone().map(|it| (names::shown(it), it.etag.clone())).collect(),
-            uploads: old.map(|it| ((ending(&names::shown(it)), it.bytes), it.blocks)).collect(),
+            marks: old.flat_map(SourceFile::marks).into_group_map_by(|it| it.bytes),
         }
     }
 
-    fn has_by_rows(&self, found: &Found, read: &FileHashes) -> bool {
-        let upload = self.uploads.get(&(ending(&found.name), found.meta.size));
-        found.bucket.is_none() && upload.is_some_and(|it| Some(*it) == rows_of(&read.blocks))
-    }
-
-    fn has_by_name(&self, Found { name, bucket, meta, .. }: &Found) -> bool {
-        let named = names::parse(name);
-        named.is_some_and(|it| it.blocks.end < self.keep_from)
-            || match bucket {
-                Some(_) => {
-                    self.in_place.get(name).is_some_and(|it| Some(it) == meta.e_tag.as_ref())
-                }
-                None => named.is_some() && self.uploads.contains_key(&(ending(name), meta.size)),
-            }
+    /// A local file may have been corrected to the same size, so only its checksums tell.
+    async fn has(&self, found: &Found, block_column: &str) -> bool {
+        let Found { name, bucket, meta, .. } = found;
+        if names::parse(name).is_some_and(|it| it.blocks.end < self.keep_from) {
+            return true;
+        } else if bucket.is_some() {
+            return self.in_place.get(name).is_some_and(|it| Some(it) == meta.e_tag.as_ref());
+        }
+        let Some(marks) = self.marks.get(&meta.size) else { return false };
+        // One that cannot be read may be half written.
+        let file = examine(found.clone(), block_column.into()).await.ok();
+        file.and_then(|it| it.input.file.mark()).is_some_and(|it| marks.contains(&it))
     }
 }
 

@@ -1,6 +1,7 @@
 //! Imports the files that appear in a folder, reorgs included. All that it needs is in the folder and the source,
 //! but for which files it has seen overwritten.
 
+mod attempt;
 mod extract;
 mod folder;
 mod gaps;
@@ -27,9 +28,10 @@ use rebundle_model::{
 use rebundle_sources::names;
 use rebundle_sources::series::Layout;
 
+use self::attempt::Attempt;
 use self::extract::{Extract, rows_of};
 use self::folder::{FILES_KEPT_FOR, Folder, Standing, State};
-use self::next::{Attempt, Next};
+use self::next::Next;
 use self::orphans::File;
 use self::remarks::Remark;
 use self::repeats::Sightings;
@@ -83,7 +85,7 @@ impl Follower {
         // It is read before the source, or a second follower would repeat a reorg over what the first has appended.
         let revision = client.revision(Collection::Tables).await?;
         self.read_source(client).await?;
-        let Some(Next { attempts, remarks, too_deep, may_be_shards, .. }) =
+        let Some(Next { attempts, remarks, if_refused, too_deep, may_be_shards, .. }) =
             self.choose(client).await?
         else {
             return Ok(Look { has_more: true, ..Look::default() });
@@ -109,7 +111,11 @@ impl Follower {
         let may_lack_files =
             may_be_shards || files.any(|it| it.label.is_share) || !self.lost().is_empty();
         let mut problems = refusals.iter().filter_map(problem_of);
-        if let Some(Problem { message, .. }) = problems.find(|it| may_lack_files || may_pass(it)) {
+        if let Some(remark) = if_refused {
+            look.remarks.insert(remark.describe(|file| self.command(file)));
+        } else if let Some(Problem { message, .. }) =
+            problems.find(|it| may_lack_files || may_pass(it))
+        {
             let import = self.command(None);
             look.remarks.insert(format!(
                 "Waiting for more files, since {message}. If none is to come, `{import} --append` says how to go on"
@@ -263,7 +269,10 @@ impl Follower {
         let mut options =
             ImportOptions { choice: Some(Choice { files, revision }), ..self.options.clone() };
         options.draft.flags.from_block = attempt.from_block;
-        options.draft.flags.replace = attempt.replaces;
+        // A file that is only sent again or comes late says nothing of the exporter's present fork.
+        options.draft.flags.followed = attempt.files.is_empty()
+            || attempt.from_block.is_some()
+            || attempt.files.iter().any(|it| self.end() < it.current().end);
         options.draft.flags.append = attempt.from_block.is_none() && self.source.is_some();
         import(client, &self.table, &options, progress).await
     }

@@ -2,13 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::fmt;
-use std::iter::zip;
 
 use itertools::Itertools;
 use rebundle_model::{BlockRange, BlockSet, BundleId};
 
-use super::LONGEST_REORG;
+use super::attempt::Attempt;
 use super::extract::{Extract, doubt_last_blocks};
 use super::folder::Standing;
 use super::gaps::Gaps;
@@ -24,66 +22,14 @@ pub struct Next {
     /// Ways to import the same first file. Each is for the case that the import refuses those before it.
     pub attempts: Vec<Attempt>,
     pub remarks: Vec<Remark>,
+    /// What it waits for if the import refuses every attempt.
+    pub if_refused: Option<Remark>,
     /// A file that forks from the source before its horizon, and the block.
     pub too_deep: Option<(String, u64)>,
     /// Other files may have further rows of any file's blocks.
     pub may_be_shards: bool,
     /// No file is left to import, but for any after a gap.
     pub is_caught_up: bool,
-}
-
-#[derive(Clone)]
-pub struct Attempt {
-    pub files: Vec<Extract>,
-    pub from_block: Option<u64>,
-    /// It may take rows from before a hash that stays.
-    pub replaces: bool,
-}
-
-impl fmt::Debug for Attempt {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}", self.identity())
-    }
-}
-
-impl Attempt {
-    fn identity(&self) -> (Vec<String>, Option<u64>, bool) {
-        (self.files.iter().map(|it| it.name.clone()).collect(), self.from_block, self.replaces)
-    }
-
-    /// Whether it keeps hashes that the source has after orphans, and loses only rows of files that another fork's
-    /// disagree with. The new fork's later files have then been appended to the old, and their hashes cover nothing.
-    fn unmixes(&self, source: &Source, may_be_shards: bool) -> bool {
-        let holders = |files: &[Extract], (block, hash)| {
-            files.iter().filter(|it| it.read.blocks.get(&block) == Some(&hash)).count()
-        };
-        let [new_rows, old_rows] = [&self.files, &source.files].map(|files| {
-            let each = files.iter().flat_map(|it| zip(it.hashes_from(0), &it.read.rows));
-            each.map(|(hash, rows)| (hash, u64::from(*rows))).into_grouping_map().sum()
-        });
-        let from = self.from_block.unwrap_or(u64::MAX);
-        let loses_only_orphans = |own: &Extract| {
-            let forks = self.files.iter().filter_map(|it| {
-                let fork = it.fork(own, may_be_shards)?.first;
-                // One that only has fewer rows may have been cut short.
-                let mut hashes = it.hashes_from(fork);
-                hashes
-                    .any(|(block, hash)| own.read.blocks.get(&block) != Some(&hash))
-                    .then_some(fork)
-            });
-            let fork = forks.fold(u64::MAX, u64::min);
-            let mut sound = own.hashes_from(from).take_while(|it| it.0 < fork);
-            sound.all(|it| {
-                holders(&self.files, it) >= holders(&source.files, it)
-                    && new_rows.get(&it) >= old_rows.get(&it)
-            })
-        };
-        let mut hashes = self.files.iter().flat_map(|it| it.hashes_from(from));
-        let is_lost = |it| holders(&self.files, it) == 0;
-        hashes.any(|it| source.has(it))
-            && source.files.iter().flat_map(|it| it.hashes_from(from)).any(is_lost)
-            && source.files.iter().all(loses_only_orphans)
-    }
 }
 
 pub fn next(mut files: Vec<File>, mut source: Source, sightings: &mut Sightings) -> Next {
@@ -103,8 +49,13 @@ pub fn next(mut files: Vec<File>, mut source: Source, sightings: &mut Sightings)
     for (File { extract, .. }, verdict) in replay.files.iter_mut().zip(verdicts) {
         let Some((verdict, from)) = verdict else { continue };
         extract.until = from;
-        let (file, is_share) = (extract.name.clone(), extract.label.is_share || may_be_shards);
-        let remark = Remark::SetAside { file, is_share, verdict };
+        // An import of this file alone could not take the place of deleted or earlier ones.
+        let needs_others = extract.label.is_share
+            || may_be_shards
+            || !source.lost.is_empty()
+            || matches!(verdict, Verdict::MayBeBack(it) if extract.label.blocks.is_some_and(|own| it < own.start));
+        let (file, end) = (extract.name.clone(), source.end);
+        let remark = Remark::SetAside { file, needs_others, verdict, end };
         match verdict {
             Verdict::MayBeBack(block) | Verdict::Undated(block) => {
                 undecided.push((block, remark, extract.span.start))
@@ -137,7 +88,7 @@ pub fn next(mut files: Vec<File>, mut source: Source, sightings: &mut Sightings)
         choice.append(&replay);
         choice.next.is_caught_up = choice.next.attempts.is_empty() && choice.wait_from == u64::MAX;
         if choice.next.is_caught_up {
-            choice.end_doubts(&replay, &sightings.repeated());
+            choice.end_doubts(&sightings.repeated());
         }
     }
     choice.next.may_be_shards = may_be_shards;
@@ -149,6 +100,18 @@ pub fn next(mut files: Vec<File>, mut source: Source, sightings: &mut Sightings)
 fn are_shards(files: &[File]) -> bool {
     let sorted = files.iter().map(|it| &it.extract).sorted_by_key(|it| it.span);
     sorted.tuple_windows().any(|(a, b)| a.has_other_rows_than(b))
+}
+
+/// Before the horizon, the files that would show this one to be an orphan may be forgotten.
+fn is_too_late(file: &Extract, source: &Source) -> bool {
+    let beside = source.files.iter().filter(|it| it.span.overlaps(file.span)).collect_vec();
+    let is_a_partition = file.claimed_alone().is_some()
+        && !beside.is_empty()
+        && beside.iter().all(|it| it.label.series != file.label.series);
+    file.span.end <= source.horizon()
+        && !is_a_partition
+        && file.current_hashes().any(|it| source.covered.contains(it.0))
+        && !file.current_hashes().any(|it| source.has(it))
 }
 
 struct Choice<'a> {
@@ -171,15 +134,16 @@ impl Choice<'_> {
         if let Some(last) = source.files.iter().map(|it| it.span.start).max()
             && end <= last.max(from)
         {
-            self.next.remarks.push(Remark::ShortFork { file, from, end });
-            return;
+            let is_cut = !replay.files[at].extract.is_whole();
+            self.next.remarks.push(Remark::ShortFork { file, from, end, is_cut });
+            return self.name_presumed_orphans(replay, end);
         }
         let is_rooted = |it: &&Extract| {
             let mut earlier = it.current_hashes().take_while(|it| it.0 < from);
             earlier.any(|it| source.has(it)) || it.read.parent.is_some() || from == 0
         };
         if !winners.iter().any(is_rooted) {
-            self.next.remarks.push(Remark::MayBeDeeper { file, from });
+            self.next.remarks.push(Remark::MayBeDeeper { file: file.clone(), from });
         }
         // A late shard may have rows before the fork that the source lacks.
         let lacking = winners.iter().filter_map(|it| source.first_lacking(it)).fold(from, u64::min);
@@ -195,37 +159,31 @@ impl Choice<'_> {
         for from in [from, lacking, starts] {
             self.replace_from(replay, from, None);
         }
-        let mixed = self.next.attempts.iter().filter(|it| it.unmixes(source, replay.may_be_shards));
-        let again = mixed.map(|it| Attempt { replaces: true, ..it.clone() }).collect_vec();
-        self.next.attempts.extend(again);
+        let is_mixed = self.next.attempts.iter().any(|it| it.mends_a_mix(source));
+        self.next.if_refused = is_mixed.then_some(Remark::Mixed { file, from });
     }
 
-    /// An import from a block in doubt ends that, even with the same rows. Only the exporter can say that they are
-    /// the new fork's, by writing them `again`.
-    fn end_doubts(&mut self, replay: &Replay, again: &BlockSet) {
-        let source = self.source;
-        for &blocks in source.doubted.ranges().iter().filter(|it| source.horizon() <= it.start) {
-            let remarks = self.next.remarks.len();
-            if again.contains(blocks.start) {
-                self.replace_from(replay, blocks.start, None);
-                self.next.attempts.retain(|it| it.files.iter().any(|it| source.end <= it.span.end));
-            }
-            self.next.remarks.truncate(remarks);
-            self.next
-                .remarks
-                .extend(self.next.attempts.is_empty().then_some(Remark::Doubted { blocks }));
+    /// Only the exporter can say that blocks without rows are the new fork's: by its next file, or by writing them
+    /// `again`.
+    fn end_doubts(&mut self, again: &BlockSet) {
+        let Some(blocks) = self.source.doubted.hull() else { return };
+        if again.contains(blocks.start) {
+            self.next.attempts.push(Attempt::default());
+            self.next.if_refused = Some(Remark::Doubted { blocks });
+        } else {
+            self.next.remarks.push(Remark::Doubted { blocks });
+        }
+    }
+
+    fn name_presumed_orphans(&mut self, replay: &Replay, start: u64) {
+        for (file, reorg) in replay.presumed_orphans(BlockRange { start, end: u64::MAX }) {
+            self.next.remarks.push(Remark::Presumed { file: file.name.clone(), from: reorg.from });
         }
     }
 
     fn append(&mut self, replay: &Replay) {
         let source = self.source;
-        let beyond = BlockRange { start: source.end, end: u64::MAX };
-        self.next.remarks.extend(
-            replay.presumed_orphans(beyond).map(|(file, reorg)| Remark::Presumed {
-                file: file.name.clone(),
-                from: reorg.from,
-            }),
-        );
+        self.name_presumed_orphans(replay, source.end);
         self.replace_lost(replay, u64::MAX);
         let unrefuted = Gaps { replay, source }.unrefuted_shares().collect_vec();
         // One import takes them all.
@@ -236,7 +194,11 @@ impl Choice<'_> {
             self.next.remarks.push(Remark::Unrefuted { file: file.name.clone(), from });
         }
         let mut new = replay.files.iter().filter(|it| self.is_new(it, replay)).collect_vec();
-        new.retain(|it| it.extract.span.start < self.wait_from && !self.is_too_late(it, replay));
+        for File { extract, .. } in new.iter().filter(|it| is_too_late(&it.extract, source)) {
+            self.next.remarks.push(Remark::TooLate { file: extract.name.clone() });
+            self.wait_from = 0;
+        }
+        new.retain(|it| it.extract.span.start < self.wait_from);
         new.sort_by_key(|it| (it.extract.span.start, Reverse(it.extract.current().end)));
         let mut files = new.iter().map(|it| &it.extract).collect_vec();
         let gaps = Gaps { replay, source };
@@ -258,7 +220,7 @@ impl Choice<'_> {
                 Overlaps::All.choose(&files),
             ];
             let ways = ways.map(|files| [round.clone(), files].concat());
-            let ways = ways.map(|files| Attempt { files, from_block: None, replaces: false });
+            let ways = ways.map(|files| Attempt { files, from_block: None });
             self.next.attempts.extend(ways);
         }
         // An append cannot bring a retracted file back, nor take part of a block's rows once more.
@@ -281,28 +243,6 @@ impl Choice<'_> {
             && (extract.is_whole() || replay.may_be_shards)
             && extract.current_hashes().any(|it| it.0 >= self.source.keep_from);
         !is_futile && (may_have_more || self.source.first_lacking(extract).is_some())
-    }
-
-    /// Before the horizon, the files that would show this one to be an orphan may be forgotten. It is none if the
-    /// chain was over a reorg's length ahead when it was written.
-    fn is_too_late(&mut self, File { extract: file, written, .. }: &File, replay: &Replay) -> bool {
-        let source = self.source;
-        let was_ahead = |it: &File| {
-            it.is_taken
-                && it.written.is_some_and(|it| Some(it) < *written)
-                && file.span.end + LONGEST_REORG <= it.extract.current().end
-        };
-        let beside = source.files.iter().filter(|it| it.span.overlaps(file.span)).collect_vec();
-        let is_a_partition = file.claimed_alone().is_some()
-            && !beside.is_empty()
-            && beside.iter().all(|it| it.label.series != file.label.series);
-        let is_late = file.span.end <= source.horizon()
-            && !is_a_partition
-            && file.current_hashes().any(|it| source.covered.contains(it.0))
-            && !file.current_hashes().any(|it| source.has(it))
-            && !replay.files.iter().any(was_ahead);
-        self.next.remarks.extend(is_late.then(|| Remark::TooLate { file: file.name.clone() }));
-        is_late
     }
 
     /// The folder's files that have that block or a later one, in order, and up to any gap.
@@ -333,7 +273,7 @@ impl Choice<'_> {
                 self.next.remarks.extend(is_stuck.then_some(remark));
             } else if wanted.is_none_or(|wanted| files.iter().any(|it| it.may_be_a_copy_of(wanted)))
             {
-                self.next.attempts.push(Attempt { files, from_block: Some(from), replaces: false });
+                self.next.attempts.push(Attempt { files, from_block: Some(from) });
             }
         }
     }

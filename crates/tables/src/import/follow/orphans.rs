@@ -67,7 +67,7 @@ impl Replay {
     pub fn run(&mut self, source: &Source) {
         let taken = self.taken_reorgs(source);
         for at in self.files.iter().positions(|it| it.written.is_some()).collect_vec() {
-            let mut side = self.restore(at, |_, _| true);
+            let mut side = self.restore(at, at, |_, _| true);
             let forks = (0..at).filter(|it| !side.contains(it)).filter_map(|older| {
                 let forks = side.iter().filter_map(|it| self.fork(*it, older));
                 Some((older, forks.min()?))
@@ -84,7 +84,9 @@ impl Replay {
         // Another partition's exporter may have been spared as being ahead, and so vouches for what it follows.
         let folder = self.files.iter().positions(|it| it.written.is_some()).collect_vec();
         for at in folder {
-            self.restore(at, |it, has_lost| !has_lost && it.written.is_some() && it.is_taken);
+            self.restore(at, self.files.len(), |it, has_lost| {
+                !has_lost && it.written.is_some() && it.is_taken
+            });
         }
     }
 
@@ -113,13 +115,18 @@ impl Replay {
         found
     }
 
-    /// A file vouches for the orphaned ones whose hashes it has. Gives its place and theirs.
+    /// A file vouches for the orphaned ones `before` that place whose hashes it has. Gives its place and theirs.
     /// Only those are tried that are `wanted`, given whether they have lost to a file that they disagree with.
-    fn restore(&mut self, at: usize, wanted: impl Fn(&File, bool) -> bool) -> Vec<usize> {
+    fn restore(
+        &mut self,
+        at: usize,
+        before: usize,
+        wanted: impl Fn(&File, bool) -> bool,
+    ) -> Vec<usize> {
         let mut side = vec![at];
         let is_open =
             |it: &usize| self.losses[*it].is_some_and(|loss| wanted(&self.files[*it], loss.1));
-        for older in (0..at).filter(is_open).collect_vec() {
+        for older in (0..before).filter(|it| *it != at).filter(is_open).collect_vec() {
             let (own, its) = (&self.files[at].extract, &self.files[older].extract);
             let whole = || Extract { until: u64::MAX, ..its.clone() };
             if own.is_whole()
@@ -167,23 +174,39 @@ impl Replay {
         let series =
             losers.iter().chain([&at]).map(|it| self.files[*it].extract.label.series.clone());
         let series = series.collect_vec();
-        for (older, file) in self.files[..at].iter_mut().enumerate() {
+        for older in 0..at {
+            let file = &self.files[older];
             let (has_lost, label) = (losers.contains(&older), &file.extract.label);
+            let from = if has_lost || file.is_taken { fork.first } else { fork.proved };
+            if file.extract.current().end <= from {
+                continue;
+            }
             let is_tied = file.written == winner.written && !file.is_taken;
             // Its own exporter may be ahead of the winner's. If it is behind, its next file will prove that.
-            let is_apart = file.extract.claimed_alone().is_some()
+            let is_a_partition = file.extract.claimed_alone().is_some()
                 && (label.is_share || self.may_be_shards)
                 && !series.contains(&label.series);
+            let is_a_sibling = !file.is_taken && file.extract.is_a_sibling_of(&winner.extract);
+            let is_apart = (is_a_partition || is_a_sibling)
+                && (file.is_taken || !self.is_overtaken(older, at));
             let is_spared =
                 spared.contains(&older) || is_tied || is_apart || file.is_taken && winner.is_taken;
-            let from = if has_lost || file.is_taken { fork.first } else { fork.proved };
-            if (has_lost || !is_spared) && from < file.extract.current().end {
+            if has_lost || !is_spared {
                 self.ties.extend(is_tied.then_some(([older, at], from)));
                 self.losses[older] = Some((reorg, has_lost));
-                file.extract.until = from;
+                self.files[older].extract.until = from;
             }
         }
         self.reorgs.push(reorg);
+    }
+
+    /// Whether a later file `before` that place disagrees with this one, though it may be orphaned by now itself.
+    fn is_overtaken(&self, at: usize, before: usize) -> bool {
+        let own = &self.files[at].extract;
+        let later =
+            self.files[at + 1..before].iter().filter(|it| it.extract.span.overlaps(own.span));
+        let mut later = later.map(|it| Extract { until: u64::MAX, ..it.extract.clone() });
+        later.any(|it| it.fork(own, self.may_be_shards).is_some())
     }
 
     /// The block from which the source's own files are orphaned.

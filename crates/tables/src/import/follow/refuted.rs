@@ -70,8 +70,8 @@ impl Judge<'_> {
         match fork {
             Some(fork) if !reorgs.is_empty() || file.standing == Standing::PassedOver => {
                 // Its fork may have left the source's before its own first block.
-                let first =
-                    reorgs.iter().filter_map(|it| self.first_new_hash(it)).fold(fork, u64::min);
+                let first = reorgs.iter().filter_map(|it| self.first_new_hash(it));
+                let first = first.chain(self.first_lacking(file)).fold(fork, u64::min);
                 let is_back = self.may_be_back(file, fork);
                 Some((if is_back { Verdict::MayBeBack(first) } else { Verdict::Retracted }, from))
             }
@@ -84,13 +84,26 @@ impl Judge<'_> {
                     return Some((Verdict::MayBeBack(start), from));
                 }
                 let is_replaced = first < self.source.end
-                    || reorgs.iter().any(|it| self.first_new_hash(it).is_some());
+                    || reorgs.iter().any(|it| self.first_new_hash(it).is_some())
+                        && !self.is_written_again(file, from);
                 Some((
                     if is_replaced { Verdict::Retracted } else { Verdict::Unreplaced(first) },
                     from,
                 ))
             }
         }
+    }
+
+    /// The first block that it or another shard of its blocks would add.
+    fn first_lacking(&self, file: &File) -> Option<u64> {
+        let all = self.files.iter().filter(|it| it.written.is_some()).map(|it| &it.extract);
+        let shards = all.filter(|it| it.is_a_sibling_of(&file.extract)).chain([&file.extract]);
+        shards.filter_map(|it| self.source.first_lacking(it)).min()
+    }
+
+    /// Whether it has the source's next block, and is newer than all that the source has `from` a reorg on.
+    fn is_written_again(&self, file: &File, from: u64) -> bool {
+        file.extract.span.start <= self.source.end && self.taken_since(file, from).next().is_none()
     }
 
     /// Those of its hashes that a reorg has taken, and that the source does not have again.
@@ -169,7 +182,12 @@ impl Judge<'_> {
 
     /// A late copy leaves the present fork's file where it is.
     fn may_be_back(&self, file: &File, fork: u64) -> bool {
-        let is_refuted_by = |it: &File| it.written >= file.written || self.is_late(file, it, fork);
+        let is_refuted_by = |it: &File| {
+            // One of later blocks may be a second reorg, of either fork.
+            let mut hashes = it.extract.hashes_from(fork);
+            (it.extract.span.start <= fork || hashes.any(|it| self.source.has(it)))
+                && (it.written >= file.written || self.is_late(file, it, fork))
+        };
         self.source.horizon() <= fork
             && self.taken_since(file, fork).next().is_none()
             && !self.rivals(file).any(is_refuted_by)

@@ -12,8 +12,10 @@ pub enum Remark {
     },
     SetAside {
         file: String,
-        is_share: bool,
+        needs_others: bool,
         verdict: Verdict,
+        /// The source's.
+        end: u64,
     },
     /// No file has these blocks before it.
     Gap {
@@ -45,6 +47,8 @@ pub enum Remark {
         file: String,
         from: u64,
         end: u64,
+        /// A later reorg has orphaned only its last blocks, so it must stay.
+        is_cut: bool,
     },
     MayBeDeeper {
         file: String,
@@ -61,6 +65,11 @@ pub enum Remark {
     },
     TooLate {
         file: String,
+    },
+    /// It forks from the source at that block, but the source has later hashes of its fork.
+    Mixed {
+        file: String,
+        from: u64,
     },
     /// Another import has taken a reorg in these blocks, and no file has them for a second time.
     Doubted {
@@ -81,26 +90,31 @@ impl Remark {
             Self::SetAside { file, verdict: Verdict::Overtaken, .. } => {
                 format!("Passing over {file}, which is of an earlier fork")
             }
-            Self::SetAside { file, is_share, verdict: Verdict::Unreplaced(block) } => format!(
-                "Waiting at {file}, whose block {block} was retracted, and is in no other file. If it is an \
-                 orphan, move it away. Otherwise run `{} --from-block {block}`",
-                with_others(file, is_share)
-            ),
-            Self::SetAside { file, is_share, verdict: Verdict::MayBeBack(block) } => format!(
-                "Waiting at {file}, which has a retracted hash, though its fork is the last to be written from block {block}. If the \
+            Self::SetAside { file, needs_others, verdict: Verdict::Unreplaced(block), end } => {
+                format!(
+                    "Waiting at {file}, whose block {block} was retracted, and is in no other file. If it is an \
+                 orphan, move it away. Otherwise run `{} --from-block {}`",
+                    with_others(file, needs_others),
+                    block.min(end)
+                )
+            }
+            Self::SetAside { file, needs_others, verdict: Verdict::MayBeBack(block), .. } => {
+                format!(
+                    "Waiting at {file}, which has a retracted hash, though its fork is the last to be written from block {block}. If the \
                  chain has gone back to its fork, {}run `{} --from-block {block} --replace`. Otherwise move it away, or \
                  extract its blocks again",
-                if *is_share {
-                    "move away all files with orphaned rows, and the earlier extractions' files with rows from there on. Then "
-                } else {
-                    ""
-                },
-                with_others(file, is_share)
-            ),
+                    if *needs_others {
+                        "move away all files with orphaned rows, and the earlier extractions' files with rows from there on. Then "
+                    } else {
+                        ""
+                    },
+                    with_others(file, needs_others)
+                )
+            }
             Self::SetAside { file, verdict: Verdict::Undated(block), .. } => format!(
                 "Waiting at {file}, which forks from the source at block {block}, but is older than the source's \
                  later files. If it is an orphan, move it away. Otherwise move any orphans away, and run \
-                 `{} --from-block {block}`",
+                 `{} --from-block {block} --replace`",
                 import(None)
             ),
             Self::Gap { file, blocks } => {
@@ -123,9 +137,10 @@ impl Remark {
                 "Waiting at {a} and {b}, which disagree from block {block}, and were written at the same time. Write \
                  the present fork's files again from there on"
             ),
-            Self::ShortFork { file, from, end } => format!(
-                "Waiting for blocks from {end} on, before {file} is taken as a reorg at block {from}. If it is an \
-                 orphan, move it away. If the source's later files are of its fork, write them again"
+            Self::ShortFork { file, from, end, is_cut } => format!(
+                "Waiting for blocks from {end} on, before {file} is taken as a reorg at block {from}. {}If the \
+                 source's later files are of its fork, write them again",
+                if *is_cut { "" } else { "If it is an orphan, move it away. " }
             ),
             Self::MayBeDeeper { file, from } => format!(
                 "{file} has no block before {from} that agrees with the source, so the reorg may be deeper. To \
@@ -139,13 +154,19 @@ impl Remark {
                 "Waiting for blocks {blocks}, whose files in the store have been deleted. Extract them again"
             ),
             Self::Doubted { blocks } => format!(
-                "Another import has taken a reorg, and joins with it wait for blocks {blocks}. Extract them again, \
-                 or if they are of the new fork, run `{} --append --blocks {blocks}`",
+                "Another import has taken a reorg, and joins with it wait for blocks {blocks} until they are written \
+                 again, or the next file comes. If they are of the new fork, you can run `{} --append --blocks {blocks}`",
+                import(None)
+            ),
+            Self::Mixed { file, from } => format!(
+                "Waiting at {file}, which forks from the source at block {from}, though later blocks keep their \
+                 hashes. If a file was cut short, extract it again. If the new fork's later files came first, move any \
+                 orphans away, and run `{} --from-block {from} --replace`",
                 import(None)
             ),
             Self::TooLate { file } => format!(
-                "Passing over {file}, which ends over {LONGEST_REORG} blocks back, and shares no hash with the \
-                 source. If it is no orphan, run `{} --append`",
+                "Waiting at {file}, which ends over {LONGEST_REORG} blocks back, and shares no hash with the \
+                 source. If it is an orphan, move it away. Otherwise run `{} --append`",
                 import(Some(file))
             ),
         }

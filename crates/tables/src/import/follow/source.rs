@@ -136,8 +136,7 @@ impl Source {
     ) -> Option<Extract> {
         let blocks = self.hashes.range(rows.start..rows.end).map(|(block, hash)| (*block, *hash));
         let blocks = BTreeMap::from_iter(blocks);
-        // Each had at least one.
-        let read = FileHashes { rows: vec![1; blocks.len()], blocks, parent: None };
+        let read = FileHashes { blocks, parent: None };
         let ends = BlockSet::of_blocks([rows.start, rows.end.saturating_sub(1)]);
         let is_recorded = read.blocks.contains_key(&rows.start);
         let extract = Extract::new(name, label, read.into())?;

@@ -31,6 +31,34 @@ fn no_append_follows_hashes_that_another_import_has_retracted() {
     assert_eq!(cluster.numbers("logs"), [rows(0..1990, 1, 0), rows(1990..3100, 1, 1)].concat());
 }
 
+#[test]
+fn no_append_goes_on_from_orphans_that_another_import_has_retracted_since_the_last_one() {
+    let cluster = Cluster::start("");
+    for name in ["blocks", "logs"] {
+        assert_eq!(load(&cluster, name, 0..2000, 0, ""), 0);
+    }
+    assert_eq!(load(&cluster, "logs", 2000..6000, 1, "--append"), 0);
+    assert_eq!(load(&cluster, "blocks", 1990..6000, 1, "--from-block 1990"), 0);
+    assert_eq!(load(&cluster, "logs", 6000..6100, 1, "--append"), 2);
+    cluster.run("import logs logs6000-1 --append").exits(2).says("`--from-block 1990`");
+    assert_eq!(load(&cluster, "logs", 1990..6100, 1, "--from-block 1990"), 0);
+    assert_eq!(load(&cluster, "logs", 6100..6200, 1, "--append"), 0);
+    assert_eq!(cluster.numbers("logs"), [rows(0..1990, 1, 0), rows(1990..6200, 1, 1)].concat());
+}
+
+/// Only its joins and its next import are stopped.
+#[test]
+fn known_issue_a_table_reads_orphans_that_were_appended_to_before_another_imports_reorg() {
+    let cluster = Cluster::start("");
+    for name in ["blocks", "logs"] {
+        assert_eq!(load(&cluster, name, 0..2000, 0, ""), 0);
+    }
+    assert_eq!(load(&cluster, "logs", 2000..3000, 1, "--append"), 0);
+    assert_eq!(load(&cluster, "blocks", 1990..3000, 1, "--from-block 1990"), 0);
+    runs(&cluster, "select block_number, n from logs", "t");
+    assert_eq!(cluster.numbers("t"), [rows(0..2000, 1, 0), rows(2000..3000, 1, 1)].concat());
+}
+
 /// The blocks that are `kept` of some range, each of which names the number that `parent` gives.
 fn write_blocks(cluster: &Cluster, folder: &str, blocks: Range<i64>, [kept, parent]: [&str; 2]) {
     let Range { start, end } = blocks;

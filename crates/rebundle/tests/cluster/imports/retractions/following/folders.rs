@@ -237,15 +237,24 @@ fn sound_files_that_a_retraction_took_along_come_back_with_the_new_fork() {
 #[test]
 fn a_corrected_file_of_the_same_size_is_not_taken_for_the_old_one() {
     let cluster = Cluster::start("");
-    let mut folder = Folder::new(&cluster, "logs", false);
-    let mut export = |value: &str| {
-        let values = Arc::new(StringArray::from(vec![value; 100])) as ArrayRef;
-        folder.write(&named(0..100), &batch(&logs(0..100, 0, 0), vec![("v", values)]));
-    };
-    export("wrong");
-    cluster.ok("import logs logs");
-    export("right");
-    follow(&cluster, &folder).finish().exits(2).says(&named(0..100));
+    for (table, end) in [("last", 100), ("old", 5000)] {
+        let mut folder = Folder::new(&cluster, table, false);
+        let mut export = |blocks: std::ops::Range<i64>, value: &str| {
+            let logs = logs(blocks.clone(), 0, 0);
+            let values = Arc::new(StringArray::from(vec![value; logs.len()])) as ArrayRef;
+            folder.write(&named(blocks), &batch(&logs, vec![("v", values)]));
+        };
+        let size = || cluster.path(table).join(named(0..100)).metadata().unwrap().len();
+        export(0..100, "wrong");
+        if end > 100 {
+            export(100..end, "right");
+        }
+        cluster.ok(&format!("import {table} {table}"));
+        let before = size();
+        export(0..100, "right");
+        assert_eq!(size(), before);
+        follow(&cluster, &folder).finish().exits(2).says(&named(0..100));
+    }
 }
 
 #[test]
@@ -320,21 +329,30 @@ fn nor_is_a_partitions_file_appended_past_a_block_that_it_lacks() {
 }
 
 #[test]
-fn a_file_far_back_is_imported_if_the_chain_was_far_ahead_when_it_was_written() {
+fn a_follower_waits_at_a_file_far_back_that_shares_no_hash_whenever_it_was_written() {
     let cluster = Cluster::start("");
     let mut folder = Folder::new(&cluster, "logs", false);
     let every = |blocks: std::ops::Range<i64>, lane| logs(blocks.step_by(50), 0, lane);
-    let chain = [every(0..2000, 0), every(2000..4000, 0), every(7..2000, 1)];
+    let chain = [every(0..2000, 0), every(2000..4000, 0), every(4000..4100, 0), every(7..2000, 1)];
     folder.export("contract=a/monday.parquet", &chain[0]);
     folder.export("contract=a/tuesday.parquet", &chain[1]);
     cluster.ok("import logs logs");
-    folder.export("contract=b/monday.parquet", &chain[2]);
-    let mut follower = follow(&cluster, &folder);
-    until_it_has(&cluster, &mut follower, "logs", &chain);
-    folder.second = 0;
     folder.export("contract=a/orphan.parquet", &logs([1990], 1, 0));
+    folder.export("contract=a/wednesday.parquet", &chain[2]);
+    let mut follower = follow(&cluster, &folder);
     follower.until_it_says("orphan.parquet, which ends over 1000 blocks back");
-    assert_eq!(cluster.numbers("logs"), rows(&chain.concat()));
+    assert_eq!(cluster.numbers("logs"), rows(&chain[..2].concat()));
+    folder.delete("contract=a/orphan.parquet");
+    until_it_has(&cluster, &mut follower, "logs", &chain[..3]);
+
+    folder.second = 0;
+    folder.export("contract=b/monday.parquet", &chain[3]);
+    follower.until_it_says("monday.parquet, which ends over 1000 blocks back");
+    let said = follower.stderr();
+    cluster.ok(said.rsplit('`').find_map(|it| it.strip_prefix("rebundle ")).unwrap());
+    folder.second = 10;
+    folder.export("contract=a/thursday.parquet", &every(4100..4200, 0));
+    until_it_has(&cluster, &mut follower, "logs", &[chain.concat(), every(4100..4200, 0)]);
 }
 
 #[test]

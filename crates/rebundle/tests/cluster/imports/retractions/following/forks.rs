@@ -2,10 +2,13 @@
 
 use std::ops::Range;
 
+use rebundle_model::api::tables::TableSummary;
 use rebundle_testkit::{Cluster, Running, eventually};
 
 use super::exporter::{Folder, logs, named, rows};
 use super::folders::{export_dense, follow, until_it_has};
+
+const JOIN: &str = "select block_number, b.n from blocks b join swaps using (block_number)";
 
 fn type_hint(cluster: &Cluster, follower: &Running) {
     cluster.ok(follower.stderr().split('`').find_map(|it| it.strip_prefix("rebundle ")).unwrap());
@@ -173,34 +176,121 @@ fn a_late_reorg_takes_no_rows_of_a_later_file_that_is_written_again_with_fewer()
     folder.export(&named(100..200), &chain.concat()[100..200]);
     folder.export(&named(200..300), &later[..100]);
     let mut follower = follow(&cluster, &folder);
-    eventually("it has judged the files", || {
-        let has_imported = cluster.numbers("logs") != rows(&mixed.concat());
-        (follower.has_ended() || has_imported).then_some(()).ok_or_else(|| follower.stderr())
-    });
+    follower.until_it_says("If a file was cut short");
     assert_eq!(cluster.numbers("logs"), rows(&mixed.concat()));
 
     folder.export(&named(200..300), &later);
-    until_it_has(&cluster, &mut follow(&cluster, &folder), "logs", &chain);
+    until_it_has(&cluster, &mut follower, "logs", &chain);
 }
 
-/// The join should go on. But nothing tells this folder from one whose exporter has missed the new fork's rows.
 #[test]
-fn known_issue_a_quiet_file_that_is_written_only_once_stops_its_joins() {
+fn a_late_reorg_takes_no_rows_of_an_overwritten_file_that_no_follower_has_read() {
     let cluster = Cluster::start("");
-    let [mut blocks, mut swaps] = ["blocks", "swaps"].map(|it| Folder::new(&cluster, it, false));
-    export_dense(&mut blocks, [0]);
-    until_it_has(&cluster, &mut follow(&cluster, &blocks), "blocks", &[logs(0..100, 0, 0)]);
-    let chain = [logs(0..90, 0, 0), logs(90..100, 1, 0)];
-    blocks.export(&named(0..100), &chain.concat());
-    swaps.export(&named(0..100), &logs([10], 0, 0));
-    let mut follower = follow(&cluster, &swaps);
-    until_it_has(&cluster, &mut follower, "swaps", &[logs([10], 0, 0)]);
-    until_it_has(&cluster, &mut follow(&cluster, &blocks), "blocks", &chain);
-    follower.until_it_says("wait for blocks 90:100");
-    cluster
-        .write("t.sql", "select block_number, b.n from blocks b join swaps using (block_number)");
-    cluster.run("run t.sql --into t").exits(2).says("different forks");
+    let mut folder = Folder::new(&cluster, "logs", true);
+    let later = [logs(200..300, 1, 0), logs([299], 1, 1)].concat();
+    let mixed = [logs([50, 110, 190], 0, 0), later.clone()];
+    folder.export(&named(0..200), &mixed[0]);
+    folder.export(&named(200..300), &later);
+    cluster.ok(&format!("import logs {}", folder.location()));
+
+    let chain = [[logs([50, 110], 0, 0), logs([180], 1, 0)].concat(), later.clone()];
+    folder.export(&named(0..200), &chain[0]);
+    folder.export(&named(200..300), &later[..100]);
+    let mut follower = follow(&cluster, &folder);
+    follower.until_it_says("If a file was cut short");
+    assert_eq!(cluster.json::<TableSummary>("table logs").pin.version.0, 1);
+    folder.export(&named(200..300), &later);
     type_hint(&cluster, &follower);
-    cluster.ok("run t.sql --into t");
-    assert_eq!(cluster.numbers("t"), rows(&logs([10], 0, 0)));
+    until_it_has(&cluster, &mut follower, "logs", &chain);
+}
+
+#[test]
+fn a_follower_waits_at_a_late_reorg_that_only_takes_rows_and_its_hint_takes_that() {
+    let cluster = Cluster::start("");
+    let mut folder = Folder::new(&cluster, "logs", false);
+    folder.export(&named(0..200), &logs([50, 190], 0, 0));
+    folder.export(&named(200..300), &logs([250], 1, 0));
+    cluster.ok("import logs logs");
+    folder.export(&named(0..200), &logs([50], 0, 0));
+    folder.export(&named(200..300), &logs([250], 1, 0));
+    let mut follower = follow(&cluster, &folder);
+    follower.until_it_says("later files came first");
+    assert_eq!(cluster.numbers("logs").len(), 3);
+    type_hint(&cluster, &follower);
+    folder.export(&named(300..400), &logs([350], 1, 0));
+    until_it_has(&cluster, &mut follower, "logs", &[logs([50], 0, 0), logs([250, 350], 1, 0)]);
+}
+
+#[test]
+fn a_quiet_file_that_is_written_only_once_stops_its_joins_until_the_next_one() {
+    // The last exporter has left the quiet blocks out of its first file.
+    for (end, next) in [(100, logs([150], 1, 0)), (100, Vec::new()), (80, Vec::new())] {
+        let cluster = Cluster::start("");
+        let [mut blocks, mut swaps] =
+            ["blocks", "swaps"].map(|it| Folder::new(&cluster, it, false));
+        export_dense(&mut blocks, [0]);
+        swaps.export(&named(0..end), &logs([10], 0, 0));
+        let mut followers = [&blocks, &swaps].map(|it| follow(&cluster, it));
+        until_it_has(&cluster, &mut followers[0], "blocks", &[logs(0..100, 0, 0)]);
+        until_it_has(&cluster, &mut followers[1], "swaps", &[logs([10], 0, 0)]);
+        let chain = [logs(0..90, 0, 0), logs(90..200, 1, 0)];
+        blocks.export(&named(0..200), &chain.concat());
+        until_it_has(&cluster, &mut followers[0], "blocks", &chain);
+        if end < 100 {
+            swaps.export(&named(end..100), &[]);
+        }
+        followers[1].until_it_says("wait for blocks 90:100");
+        cluster.write("t.sql", JOIN);
+        cluster.run(&format!("query '{JOIN}'")).exits(2).says("different forks");
+
+        swaps.export(&named(100..200), &next);
+        eventually("the doubt has ended", || {
+            assert!(!followers[1].has_ended(), "{}", followers[1].stderr());
+            let run = cluster.run("run t.sql --into t");
+            (run.code == 0).then_some(()).ok_or(run.stderr)
+        });
+        assert_eq!(cluster.numbers("t"), rows(&[logs([10], 0, 0), next].concat()));
+    }
+}
+
+/// Only an overlap or a `parent_hash` could show that the second file does not follow the first.
+#[test]
+fn known_issue_a_sparse_file_without_a_range_hides_a_reorg() {
+    let cluster = Cluster::start("");
+    let mut folder = Folder::new(&cluster, "logs", false);
+    let (old, new) = (logs([50, 95], 0, 0), logs([97, 150], 1, 0));
+    folder.export("a.parquet", &old);
+    cluster.ok("import logs logs");
+    folder.export("b.parquet", &new);
+    until_it_has(&cluster, &mut follow(&cluster, &folder), "logs", &[old, new]);
+}
+
+#[test]
+fn a_reorgs_shards_and_ranges_are_followed_beside_each_other() {
+    let cluster = Cluster::start("");
+    let [mut shards, mut seam] = ["shards", "seam"].map(|it| Folder::new(&cluster, it, false));
+    let mut followers = [&shards, &seam].map(|it| follow(&cluster, it));
+    // Both are of one chain, whose forks begin at blocks 95 and 198.
+    let chain = |forks: usize, blocks: Range<i64>, lane| {
+        let fork = |block| [95, 198][..forks].iter().filter(|it| **it <= block).count() as i64;
+        Vec::from_iter(blocks.flat_map(|block| logs([block], fork(block), lane)))
+    };
+    for (batch, forks, blocks) in [(1, 0, 0..100), (2, 1, 95..190)] {
+        for lane in 0..2 {
+            let name = format!("batch-{batch}/part-{lane}.parquet");
+            shards.export(&name, &chain(forks, blocks.clone(), lane));
+        }
+        let all = [0, 1].map(|lane| chain(forks, 0..blocks.end, lane));
+        until_it_has(&cluster, &mut followers[0], "shards", &all);
+    }
+    for (forks, starts, end) in [(1, [0, 100, 200], 300), (2, [200, 100, 300], 400)] {
+        for start in starts {
+            seam.export(&named(start..start + 100), &chain(forks, start..start + 100, 0));
+        }
+        until_it_has(&cluster, &mut followers[1], "seam", &[chain(forks, 0..end, 0)]);
+    }
+    for lane in 0..2 {
+        shards.export(&format!("batch-3/part-{lane}.parquet"), &chain(2, 190..300, lane));
+    }
+    until_it_has(&cluster, &mut followers[0], "shards", &[0, 1].map(|it| chain(2, 0..300, it)));
 }

@@ -1,6 +1,6 @@
 //! Seeded histories of an exporter, whose followed source must have the true chain's rows.
 //!
-//! `REBUNDLE_FOLLOW_SEEDS=24:2000` plays others than the first few.
+//! `REBUNDLE_FOLLOW_SEEDS=7,24:2000` plays others than the first few.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,7 +18,10 @@ use rebundle_testkit::Cluster;
 use super::exporter::{Folder, Log, batch, hash, named, rows};
 
 const STEPS: usize = 8;
-const ONCE_STALLED: [u64; 9] = [24, 66, 70, 96, 104, 124, 127, 139, 163];
+const ONCE_FAILED: &[u64] = &[
+    24, 36, 66, 69, 70, 92, 96, 104, 124, 127, 138, 139, 163, 179, 243, 258, 264, 390, 406, 423,
+    460, 469, 482, 489, 530, 538, 620,
+];
 /// Shortly before a bundle's end.
 const FIRST_BLOCK: i64 = 950;
 
@@ -508,11 +511,25 @@ impl<'a> History<'a> {
 #[test]
 fn a_followed_source_has_the_true_chain_whatever_its_exporter_does() {
     let range = |text: String| {
-        let (first, end) = text.split(':').map(|it| it.parse().unwrap()).collect_tuple().unwrap();
-        Vec::from_iter(first..end)
+        let each =
+            text.split(',').map(|it| it.split(':').map(|it| it.parse().unwrap()).collect_vec());
+        each.flat_map(|it: Vec<u64>| it[0]..*it.get(1).unwrap_or(&(it[0] + 1))).collect()
     };
-    let usual = (0..24).chain(ONCE_STALLED).collect();
+    let usual = (0..24).chain(ONCE_FAILED.iter().copied()).collect();
     let seeds: Vec<u64> = std::env::var("REBUNDLE_FOLLOW_SEEDS").map_or(usual, range);
+    let failures = failures(&seeds);
+    assert!(failures.is_empty(), "seeds {failures:?} fail");
+}
+
+/// Their exporters write partitions or shards in order, and the follower waits at a reorg.
+#[test]
+fn known_issue_a_follower_waits_for_some_sound_exporters() {
+    let seeds = [217, 289, 512];
+    assert_eq!(failures(&seeds), seeds);
+}
+
+/// Prints the story of each.
+fn failures(seeds: &[u64]) -> Vec<u64> {
     let (mut failures, mut waits) = (Vec::new(), 0);
     for seeds in seeds.chunks(50) {
         let cluster = Cluster::start("");
@@ -531,5 +548,5 @@ fn a_followed_source_has_the_true_chain_whatever_its_exporter_does() {
         }
     }
     eprintln!("the operator stepped in {waits} times");
-    assert!(failures.is_empty(), "seeds {failures:?} fail");
+    failures
 }

@@ -143,6 +143,30 @@ fn appends_whose_last_transactions_differ_block_their_join_until_both_have_one_f
 }
 
 #[test]
+fn two_appends_at_once_are_compared_as_if_one_came_first() {
+    for _ in 0..3 {
+        let cluster = with_appends(&[[ALL, ALL]]);
+        let forked = ["true", "b * 10 + (b >= 1990)::int"];
+        let commands = [("logs", ALL), ("txs", forked)].map(|(name, rows)| {
+            format!("import {name} {} --append", write_hashes(&cluster, name, (1000, 2000), rows))
+        });
+        for import in commands.map(|it| cluster.spawn(&it)) {
+            import.finish().exits(0);
+        }
+        cluster.run("refresh t").exits(1).says("a column that both have differs");
+        assert!(cluster.numbers("t") == rows(0..1000, 1, 0));
+    }
+}
+
+/// A filtered export can differ as much without any reorg.
+#[test]
+fn known_issue_appends_of_two_forks_that_differ_in_two_transactions_are_joined() {
+    let cluster = with_appends(&[[ALL, ALL], [ALL, ["true", "b * 10 + (b >= 1998)::int"]]]);
+    cluster.ok("refresh t");
+    assert!(cluster.numbers("t") == rows(0..1998, 1, 0));
+}
+
+#[test]
 fn appends_of_filtered_exports_that_stop_matching_block_no_join() {
     let sparse = |value| ["b % 10 = 9", value];
     for days in [

@@ -136,6 +136,70 @@ fn a_source_with_hashes_is_in_doubt_where_it_has_no_rows_after_a_fork() {
 }
 
 #[test]
+fn a_source_with_hashes_is_in_doubt_in_the_quiet_blocks_that_it_gains_after_a_reorg() {
+    // The row in block 2050 is of the new fork, and shows that of its own file.
+    for (end, blocks, is_doubted) in [(2000, "1985", true), (2100, "1985, 2050", false)] {
+        let cluster = Cluster::start("");
+        load(&cluster, "blocks", (0, 1980), 9000, "");
+        load_hashed(&cluster, "swaps", (0, 1980), "10", "");
+        runs(&cluster, SWAPPED, "t");
+        load(&cluster, "blocks", (1980, 2000), 9000, "--append");
+        load(&cluster, "blocks", (1990, 2200), 1990, "--from-block 1990");
+        load_hashed(&cluster, "swaps", (1980, end), blocks, "--append");
+        load_hashed(&cluster, "swaps", (end, 2200), "2150", "--append");
+        let mut chain = vec![(10, 100), (1985, 19850), (2050, 20501), (2150, 21501)];
+        if is_doubted {
+            waits_for(&cluster, "swaps", 1990);
+            load_hashed(
+                &cluster,
+                "swaps",
+                (1990, 2200),
+                "1995, 2150",
+                "--from-block 1990 --replace",
+            );
+            chain[2] = (1995, 19951);
+        }
+        cluster.ok("refresh t");
+        assert_eq!(cluster.numbers("t"), chain);
+    }
+}
+
+#[test]
+fn a_file_without_a_range_shows_no_fork_before_its_first_row_unless_its_import_began_there() {
+    for (options, is_doubted) in [("--append", true), ("--from-block 1990", false)] {
+        let cluster = Cluster::start("");
+        load(&cluster, "blocks", (0, 2000), 9000, "");
+        load_hashed(&cluster, "swaps", (0, 2000), "10, 1985", "");
+        runs(&cluster, SWAPPED, "t");
+        let query = "select 2050 as block_number, 1 as chain_id, '0x' || repeat(md5('20501'), 2) as block_hash";
+        write_query(&cluster, "next/export", query);
+        cluster.ok(&format!("import swaps next {options}"));
+        load(&cluster, "blocks", (1990, 2100), 1990, "--from-block 1990");
+        if is_doubted {
+            waits_for(&cluster, "swaps", 1990);
+            cluster.ok("import swaps next --from-block 1990");
+        }
+        cluster.ok("refresh t");
+        assert_eq!(cluster.numbers("t"), [(10, 100), (1985, 19850), (2050, 20501)]);
+    }
+}
+
+/// The reorg may have come between the two extractions, and given it a row.
+#[test]
+fn a_quiet_source_with_hashes_that_came_first_repeats_its_import() {
+    let cluster = Cluster::start("");
+    load(&cluster, "blocks", (0, 2000), 9000, "");
+    load_hashed(&cluster, "swaps", (0, 2000), "10", "");
+    runs(&cluster, SWAPPED, "t");
+    load_hashed(&cluster, "swaps", (1990, 2100), "0", "--from-block 1990");
+    load(&cluster, "blocks", (1990, 2100), 1990, "--from-block 1990");
+    waits_for(&cluster, "swaps", 1990);
+    load_hashed(&cluster, "swaps", (1990, 2100), "1995", "--from-block 1990");
+    cluster.ok("refresh t");
+    assert_eq!(cluster.numbers("t"), [(10, 100), (1995, 19951)]);
+}
+
+#[test]
 fn sparse_sources_with_hashes_take_one_reorg_in_any_order_if_it_changes_them() {
     for order in ["blocks", "swaps", "mints"].into_iter().permutations(3) {
         let cluster = Cluster::start("");
