@@ -1,6 +1,6 @@
 # A pruning froze bundles that were owed a fix
 
-**Found by:** An independent test of the core. Reading the code for its kind showed the resume and the undo.
+**Found by:** An independent test of the core. Reading the code for its kind showed the resume and one undo, and the oracle another.
 
 **How it showed:** While a fix was at work, the daily job appended, refreshed and pruned. The fix exited 0, and the new bundles kept the broken function for good. So they did after a late resume, or a rollback of the fix's rollback.
 

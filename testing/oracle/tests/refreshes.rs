@@ -75,6 +75,11 @@ fn a_pruning_leaves_each_bundle_the_rows_that_its_user_was_promised() {
     assert!(scenes.len() > 5 && scenes.values().all(|it| *it > 0), "{scenes:#?}");
 }
 
+#[test]
+fn no_rollback_gives_frozen_bundles_the_rows_from_before_a_fix_that_stands() {
+    assert_eq!(prunings::play(935).violation, None);
+}
+
 /// Gives the count of each scene.
 fn play_all(seeds: impl ParallelIterator<Item = u64>) -> BTreeMap<&'static str, u64> {
     let all: Vec<_> = seeds.map(|seed| (seed, play(seed, Sabotaged(None)))).collect();

@@ -169,12 +169,15 @@ impl Plan {
             }
         }
         let Some(mut first) = first else {
+            let (table, bases) = (self.table.clone(), history.bases(&held));
+            let due = Rows { table, bases, history, held, ..present };
+            frozen::refuse_undo(&frozen, &due, &self.cannot)?;
             if is_pruned {
                 let left = present.others(&summaries::every_bundle().difference(&self.concerns))?;
-                frozen::refuse_claim(&left, &history, &self.cannot)?;
+                frozen::refuse_claim(&left, (&due.history, &left.bases), &self.cannot)?;
+                frozen::refuse_claim(&present, (&due.history, &due.bases), &self.cannot)?;
             }
-            let due = Rows { bases: history.bases(&held), history, held, ..present };
-            return frozen::refuse_undo(&frozen, &due, &self.cannot);
+            return Ok(());
         };
         if let Obstacle::Unmade { is_redoable, .. } = &mut first {
             *is_redoable &= !matches!(self.act, Act::Restore(_));

@@ -5,7 +5,7 @@ use rebundle_model::{BundleSet, Problem, TableName, list_ranges};
 
 use crate::lineage::drift;
 use crate::lineage::ends::pruned::{self, Frozen, functions};
-use crate::lineage::history::History;
+use crate::lineage::history::{Bases, History};
 use crate::lineage::pinned::Pinned;
 use crate::lineage::recipes;
 use crate::lineage::rows::Rows;
@@ -80,17 +80,21 @@ fn in_place(name: &TableName, keep_from: u64) -> String {
     )
 }
 
-/// For an undo that leaves these `rows` as they are, and after which the table has that `history`. It may bring back
-/// a run that is meant for bundles which a refresh has made since.
-pub(crate) fn refuse_claim(rows: &Rows, history: &History, cannot: &str) -> Result<()> {
+/// For an undo after which the table has that `history`, and these `rows` have those `bases`. A run may then be meant
+/// for bundles that a refresh made without it.
+pub(crate) fn refuse_claim(
+    rows: &Rows,
+    (history, bases): (&History, &Bases),
+    cannot: &str,
+) -> Result<()> {
     let records = rows.records;
     for Frozen { import, keep_from, bundles, .. } in Frozen::among(rows)? {
-        let owed = |history| {
+        let owed = |history, bases| {
             let recipes = recipes::of(records, history)?;
-            functions::owed(records, (history, &rows.bases), &recipes, &bundles)
+            functions::owed(records, (history, bases), &recipes, &bundles)
         };
-        let already = united(owed(&rows.history)?.values());
-        for (run, its) in owed(history)? {
+        let already = united(owed(&rows.history, &rows.bases)?.values());
+        for (run, its) in owed(history, bases)? {
             let (its, run) = (its.difference(&already), &history.get(run).run);
             if !its.is_empty() {
                 return Err(Problem::conflict(format!(
