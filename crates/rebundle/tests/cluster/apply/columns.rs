@@ -109,7 +109,7 @@ assert (max(rows['fee'].to_pylist()), max(rows['n'].to_pylist())) == (29 * 7, 29
 /// The names of the columns in each file of an export.
 fn exported(cluster: &Cluster, table: &str) -> Vec<String> {
     cluster.ok(&format!("export {table} {table}_out"));
-    let batches = rebundle_testkit::read_parquet(&cluster.path(&format!("{table}_out")));
+    let batches = rebundle_testkit::read_parquet(&cluster.path(format!("{table}_out")));
     batches
         .iter()
         .map(|it| itertools::join(it.schema().fields().iter().map(|it| it.name()), " "))
