@@ -114,10 +114,11 @@ impl ColumnKind {
         Self::Timestamp5,
     ];
 
-    /// Whether it has a say in the values that a reader computes. The others only decide what is refused.
+    /// Whether it has a say in the values that a reader computes: without their mark, padded digits pass for hex.
+    /// The others only decide what is refused.
     pub fn is_type(self) -> bool {
-        use ColumnKind::{BareHex, Bytes, CutText, DecimalText, HexText, PaddedDigits};
-        !matches!(self, Bytes | DecimalText | HexText | BareHex | CutText | PaddedDigits)
+        use ColumnKind::{BareHex, Bytes, CutText, DecimalText, HexText};
+        !matches!(self, Bytes | DecimalText | HexText | BareHex | CutText)
     }
 }
 

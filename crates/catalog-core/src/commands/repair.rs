@@ -17,6 +17,7 @@ use rebundle_model::{BundleId, BundleSet, JobId, Problem, RunId, RunSeq, TableNa
 
 use crate::commands::{collect, reservations, runs, unchanged};
 use crate::guards::staged;
+use crate::lineage::applied;
 use crate::lineage::half_rewritten::moved::can_move_rows;
 use crate::lineage::history::History;
 use crate::state::records::{
@@ -95,6 +96,8 @@ pub(crate) const NO_DIGEST: &str =
     "the rows have no digest, so nothing could show that new files have the same ones";
 const OTHER_ROWS: &str = "the functions now give other rows, as when what they read has changed \
     and expired, so the bundle was left alone";
+const OLDER_MEANING: &str = "the functions now give other rows than under the earlier release that \
+    accepted them, so the bundle was left alone";
 
 /// For rows that cannot be repaired. `blocks` are a command's options.
 pub(crate) fn way_on(
@@ -144,6 +147,7 @@ pub(crate) fn rule(
         let reason = "a repair needs new files, and their digest".into();
         return Ok(Err(Outcome::Failed { reason }));
     };
+    let seq = || Result::Ok(records.require(&keys::run(of))?.opened.seq);
     let cause = match rows(records, of, job.bundle)? {
         Rows::Retained(known, _)
             if known.iter().any(|it| it.has_same_rows(*digest))
@@ -152,7 +156,11 @@ pub(crate) fn rule(
             return Ok(Ok(Content::staged(job.clone(), files.clone(), Some(*digest))));
         }
         Rows::Retained(known, _) if known.is_empty() => NO_DIGEST,
-        Rows::Retained(..) => OTHER_ROWS,
+        Rows::Retained(..) => {
+            let applied = applied::by(records, history.table, seq()?)?;
+            let is_present = applied.iter().all(|it| it.recipe.has_present_meaning());
+            if is_present { OTHER_ROWS } else { OLDER_MEANING }
+        }
         Rows::Expired => {
             let by = held.expect("only replaced rows expire").job.run.clone();
             return Ok(Err(Outcome::Superseded { by }));
@@ -163,8 +171,8 @@ pub(crate) fn rule(
         }
     };
     // It names no blocks, so that a run's failures are listed together.
-    let seq = records.require(&keys::run(of))?.opened.seq;
-    let reason = format!("{cause}; {}", way_on(records, history, seq, job.bundle, "--blocks A:B")?);
+    let reason =
+        format!("{cause}; {}", way_on(records, history, seq()?, job.bundle, "--blocks A:B")?);
     Ok(Err(Outcome::Conflicted { reason }))
 }
 

@@ -1,6 +1,7 @@
 //! No table has the answers of two releases, or lacks the later one's marks. `formats/make_meanings.py` made the folder.
 
 use rebundle_testkit::{Cluster, Output};
+use serde_json::Value;
 
 use super::pipeline::refresh;
 use super::unpack;
@@ -45,6 +46,9 @@ fn digits_that_format_8_padded_are_not_read_as_hex() {
         assert_eq!(cast("'+' || x").exits(0).stdout, "n\n18\n");
     };
     is_doubted("padded");
+    cluster.ok("redo padded");
+    cluster.ok("refresh copied");
+    is_doubted("copied");
 }
 
 #[test]
@@ -65,4 +69,34 @@ fn frozen_bundles_take_the_marks_that_their_function_now_gives() {
     cluster.ok("import pruned files/2 --append");
     assert_eq!(refresh(&cluster, "frozen"), 2);
     assert_divides_as_integers(&cluster, "frozen");
+}
+
+#[test]
+fn an_unchanged_trino_project_keeps_its_stored_types() {
+    let cluster = upgraded();
+    cluster.ok("declare logs --keep-from 1000");
+    cluster.ok("import logs files/2 --append");
+    cluster.ok("apply project");
+    assert_divides_as_integers(&cluster, "as_bigint");
+    let sums = "select count(*) as c, sum(n / 2) as n, sum(shares[1]) as s from from_zero";
+    assert_eq!(query(&cluster, sums).exits(0).stdout, "c,n,s\n9,3,27.0\n");
+    let again: Value = cluster.json("apply project");
+    let tables = again["tables"].as_array().unwrap();
+    assert!(tables.len() == 3 && tables.iter().all(|it| it["change"] == "unchanged"), "{again}");
+
+    let edited = "-- rebundle: --dialect trino\nselect block_number, cast(n as decimal(30, 0)) as n from ranked";
+    cluster.write("project/as_bigint.sql", edited);
+    cluster.run("apply project").exits(2).says("long in the table");
+}
+
+#[test]
+fn a_repair_that_a_new_meaning_defeats_says_so_and_its_hint_mends_the_table() {
+    let cluster = upgraded();
+    cluster.ok("verify first_label");
+    let repair = cluster.run("redo first_label --into first_label --blocks 0:1000 --repair");
+    repair.exits(1).says("the earlier release").says("rebundle redo first_label --blocks A:B");
+    cluster.ok("redo first_label --blocks 0:1000");
+    cluster.ok("refresh first_label");
+    let labels = query(&cluster, "select distinct x from first_label");
+    assert_eq!(labels.exits(0).stdout, "x\nbridged\n");
 }

@@ -21,7 +21,7 @@ use uuid::Uuid;
 use super::super::{Submitter, sample, stages, target_columns, whole};
 use super::drafts::Draft;
 use super::staging::Place;
-use super::unless_passing;
+use super::{kept_types, unless_passing};
 
 /// A table as it will be once the apply is done.
 #[derive(Clone)]
@@ -171,7 +171,7 @@ impl Submitter {
     async fn foresee(
         &self,
         user: &UserName,
-        Draft { run, sql, .. }: &Draft,
+        draft @ Draft { run, sql, .. }: &Draft,
         target: Option<&TablePin>,
         (pins, inputs): (&[TablePin], &[Future]),
     ) -> Result<Option<(Checked, String)>, Problem> {
@@ -236,7 +236,15 @@ impl Submitter {
         let is_declared = is_sql || run.function.text.contains("SCHEMA");
         let lacks_rows =
             |it: &Problem| it.hint.as_ref().is_some_and(|it| it.contains("`SCHEMA = "));
-        match self.checker.check(user, &check).await {
+        let outcome = self.checker.check(user, &check).await;
+        match outcome {
+            Ok(checked)
+                if let Some(kept) =
+                    target.and_then(|it| kept_types::of(draft, it, &checked.columns)) =>
+            {
+                let check = Check { target: Some(kept), ..check };
+                Ok(Some((self.checker.check(user, &check).await?, block_column)))
+            }
             Ok(checked) => Ok(is_declared.then_some((checked, block_column))),
             Err(problem) if !is_sql && lacks_rows(&problem) => Ok(None),
             Err(problem) => Err(problem),

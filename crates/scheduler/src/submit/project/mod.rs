@@ -14,6 +14,7 @@ mod drafts;
 mod estimate;
 mod foresight;
 mod graph;
+mod kept_types;
 mod rights;
 mod running;
 mod staging;
