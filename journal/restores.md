@@ -57,15 +57,16 @@ A catalog must take over a full bucket and delete files there, or nobody could f
 | Delete only what was garbage in the last marked state | Safe, but `drop` could then free nothing |
 | Keep a ballast file, and delete it to make room | A quota can be overshot by more, and workers take the room first |
 | Delete the next of some numbered objects | A delete does not say who was first, so two equal copies both win |
-| **Delete two of 48 objects at random, after recording which** | Chosen |
+| Delete two of 48 objects at random, after recording which | [One lost object](bugs/lost-lot-halts-a-catalog.md) passed for a claim |
+| **Delete four of 96, of which two show a claim** | Chosen |
 
-A state that lacks the record of a missing object halts. Each claim lists the folder after its deletes, so of two that race at least one sees the other.
-Two equal copies can only be told apart by chance: they both win if they claim within one round trip and pick the same pair, which is one in 1,128 at first and one in 153 at the end.
+A state that lacks the record of two missing objects halts. Each claim lists the folder after its deletes, so of two that race at least one sees the other.
+Two equal copies can only be told apart by chance: they both win if they claim within one round trip and pick three alike, which is one in 9,000 at first and one in 457 at the end.
 
 A claim follows a knock, which is the deletion of the next of 16 other objects, and an active catalog answers with its own claim. The first wait of 3 s let the copy win, since the
 original's record waited 5 s for its mark. It is now 9 s. The reserve is refilled once a mark stands for the claims. A catalog that finds none serves, and deletes nothing.
 
-It costs 64 empty objects, two listings at a takeover, and a third HEAD each second.
+It costs 112 empty objects, two listings at a takeover, and a third HEAD each second.
 
 ## Whose notes count
 

@@ -1,7 +1,7 @@
 //! Empty objects that are stored in advance, so that a catalog can claim a full data bucket by deleting.
 //!
-//! A claim is two of them, picked at random, recorded in the state and then deleted. A state that lacks
-//! the record of a missing one is older, or another copy. Of two claims that race, the later to list
+//! A claim is four of them, picked at random, recorded in the state and then deleted. A state that lacks
+//! the record of two missing ones is older, or another copy. Of two claims that race, the later to list
 //! the folder sees the other. The nth claim is announced by the deletion of the nth knock, which a
 //! catalog that is active answers with its own claim.
 
@@ -25,8 +25,10 @@ const USED_KEY: &str = "anchor/reserve";
 /// How many takeovers the reserve lasts for.
 const KNOCKS: usize = 16;
 /// Enough that the last two claims that race are still unlikely to pick alike.
-const LOTS: usize = 48;
-const LOTS_PER_CLAIM: usize = 2;
+const LOTS: usize = 96;
+const LOTS_PER_CLAIM: usize = 4;
+/// One that is missing may have been lost by the store. Two claims that race differ in more.
+const LOTS_THAT_SHOW: usize = 2;
 const WRITES_AT_ONCE: usize = 32;
 
 /// What this state's terms have used since the reserve was last whole. Without it there is none.
@@ -160,7 +162,8 @@ impl Reserve<'_> {
 fn shows_another(left: &BTreeSet<String>, used: &Used) -> bool {
     !left.is_empty()
         && knocks().any(|it| !left.contains(&it))
-        && lots().any(|it| !left.contains(&it) && !used.lots.contains(&it))
+        && lots().filter(|it| !left.contains(it) && !used.lots.contains(it)).count()
+            >= LOTS_THAT_SHOW
 }
 
 fn knocks() -> impl Iterator<Item = String> {

@@ -164,7 +164,7 @@ async fn a_backup_from_before_a_restart_on_a_full_data_bucket_halts_though_the_o
     refusal(start(settings.clone()).await);
 
     let (_node, state) = start(full.settings.clone()).await.unwrap();
-    assert_eq!(full.reserve().await.len(), whole.len() - 6);
+    assert_eq!(full.reserve().await.len(), whole.len() - 10);
     full.to_data.set(Condition::Healthy);
     soon(async {
         while full.reserve().await != whole {
@@ -211,6 +211,21 @@ async fn a_reserve_that_the_store_has_lost_halts_nothing_and_permits_nothing() {
             store.delete(key).await.unwrap();
         }
     }
+}
+
+#[tokio::test]
+async fn one_lost_lot_halts_no_catalog_on_a_full_data_bucket_and_lets_no_copy_start() {
+    let full = Full::new().await;
+    let store = rebundle_s3::connect(&full.fixture.store.access()).unwrap();
+    store.delete(full.reserve().await.last().unwrap()).await.unwrap();
+    let (copy, _store) = full.copy().await;
+    refusal(start(copy.clone()).await);
+    full.original.1.commit(change("unharmed")).await.unwrap();
+    full.original.0.stop();
+    let (node, state) = start(full.settings.clone()).await.unwrap();
+    state.require_right_to_delete().unwrap();
+    node.stop();
+    refusal(start(copy).await);
 }
 
 #[tokio::test]
