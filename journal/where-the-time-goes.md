@@ -171,6 +171,17 @@ The machines were lent for one run, so these are from one machine, mostly one ru
 The fixes between 0.8.0 and ce7ab7cb, which came before these, were timed on a quiet machine in three turns each. The mixed models' reruns took 2.5 to 3.3 s against 2.5 to 2.9, and the decoders' 1.0 to 1.1 against 1.1 to 1.2.
 Twelve choked reruns of 4,000 tiny bundles took 20.9 to 22.1 s against 21.4 to 22.1. Without the limit they took 12.3 to 14.1 against 11.6 to 13.7, and unchanged ones 11.0 to 16.1 against 9.5 to 13.0.
 
+With all of them, 1b75e1a7 was timed against 0.8.0 on a quiet machine. These are medians of three turns, in seconds.
+
+| | 0.8.0 | 1b75e1a7 |
+|---|--:|--:|
+| The mixed models' first run; their rerun | 8.2; 5.9 | 5.4; 5.4 |
+| The decoders' rerun | 1.11 | 0.95 |
+| Twelve first runs of 10,000 tiny bundles; the worst small run beside them | 19.6; 9.0 | 18.1; 5.7 |
+| Their choked reruns; the worst small run | 49.9; 6.9 | 46.9; **8.6** |
+| Without the limit | 26.3 | 20.1 |
+| Unchanged | 27.2 | **34.0**, from 29.8 to 41.1 |
+
 ### Before the reruns
 
 | Step | Took | Limit | |
