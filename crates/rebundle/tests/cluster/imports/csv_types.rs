@@ -210,6 +210,9 @@ fn ids_and_decimals_that_add_up_by_chance_make_no_total() {
         "symbol,decimals,held\nUSDC,6,5\nGEM,12,7\nSUM,18,12\n",
         "n,name,paid\n1,a,10\n2,b,5\n3,sum,15\n",
         "chain,name,n\neth,a,1\neth,b,2\neth,Total,3\n",
+        "Row Labels,Count of tx_id\na,5\nb,6\nGrand Total,11\n",
+        "Kette,Anzahl von ID\na,5\nb,6\nGesamtergebnis,11\n",
+        "chain,count_id\na,5\nb,6\nTotal,11\n",
     ] {
         import(total).exits(2).says("line 4: the row seems to be a total");
     }

@@ -56,7 +56,13 @@ impl Totals {
             Regex::new(r"(?:^|[ _])(?i:id|index|rank|decimals?)$|[a-z](?:Id|ID|Index|Decimals?)$")
                 .expect("it is valid")
         });
-        let codes = columns.filter(|(_, name)| CODE.is_match(name)).map(|(at, _)| at).collect();
+        // A pivot table's `Count of ID` is added up, in any language.
+        static COUNT: LazyLock<Regex> = LazyLock::new(|| {
+            Regex::new(r" .* |^(?i:count|distinct|n|num|sum|total|unique)(?:[ _]|(?-i:[A-Z][a-z]))")
+                .expect("it is valid")
+        });
+        let codes = columns.filter(|(_, name)| CODE.is_match(name) && !COUNT.is_match(name));
+        let codes = codes.map(|(at, _)| at).collect();
         Self { codes, ..Self::default() }
     }
 
