@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use itertools::Itertools;
-use rebundle_model::Problem;
 use rebundle_model::api::apply::TypeFamily;
+use rebundle_model::api::runs::FunctionRun;
 use rebundle_model::plan::Dialect;
+use rebundle_model::{DEFAULT_BLOCK_COLUMN, Problem};
 use regex::Regex;
 
 use super::manifest::{Column, Node};
+use super::relations::{PASSED_OVER, QUOTED};
 use crate::project::decoding::quoted;
 
 const MAX_DECIMAL_DIGITS: u32 = 38;
@@ -26,7 +28,9 @@ pub struct Contract {
 }
 
 impl Contract {
-    pub fn of(node: &Node, dialect: Dialect, bare_decimal: Option<&str>) -> Result<Self, Problem> {
+    pub fn of(node: &Node, run: &FunctionRun, bare_decimal: Option<&str>) -> Result<Self, Problem> {
+        let dialect = run.function.dialect;
+        let block_column = run.block_column.as_deref().unwrap_or(DEFAULT_BLOCK_COLUMN);
         let mut contract = Self::default();
         if !node.config.contract.as_ref().is_some_and(|it| it.enforced) {
             return Ok(contract);
@@ -35,10 +39,12 @@ impl Contract {
                 .hint("list them in its YAML, or take `contract` out"));
         }
         let is_view = node.config.materialized.as_deref().is_some_and(|it| it.ends_with("view"));
-        for Column { name, data_type, quote } in node.columns.values() {
-            let name = if *quote == Some(true) { name.clone() } else { name.to_lowercase() };
-            let declared = data_type.as_deref().unwrap_or_default().trim().to_lowercase();
+        for column in node.columns.values() {
+            let name = name_in(node.compiled_code.as_deref().unwrap_or_default(), column, dialect);
+            let declared = column.data_type.as_deref().unwrap_or_default().trim().to_lowercase();
             let declared = match &*declared {
+                // Some warehouses have no other integers than decimals, which no block column here is.
+                it if name == block_column && is_decimal(it) => "bigint",
                 "decimal" | "numeric" | "number" => bare_decimal.unwrap_or(&declared),
                 _ => &declared,
             };
@@ -62,6 +68,33 @@ impl Contract {
             items => format!("SELECT {} FROM ({sql}\n) AS contracted", items.iter().join(", ")),
         }
     }
+}
+
+/// What the `sql` calls a column. To a warehouse its case may not matter, even in quotes.
+fn name_in(sql: &str, Column { name, quote, .. }: &Column, dialect: Dialect) -> String {
+    const QUOTES: [char; 2] = ['"', '`'];
+    static NAME: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(&format!(r"(?s){PASSED_OVER}|({QUOTED})|(\w+)")).expect("it is valid")
+    });
+    let bare = name.trim_matches(QUOTES);
+    if dialect == Dialect::Trino {
+        return bare.to_lowercase();
+    }
+    let names = NAME.captures_iter(sql).filter_map(|it| match it.get(1) {
+        Some(in_quotes) => Some(in_quotes.as_str().trim_matches(QUOTES).to_owned()),
+        None => Some(it.get(2)?.as_str().to_lowercase()),
+    });
+    let spellings = names.filter(|it| it.eq_ignore_ascii_case(bare));
+    // With several spellings, or none as under `*`, only the contract's own quotes tell.
+    match spellings.unique().exactly_one() {
+        Ok(only) => only,
+        Err(_) if *quote == Some(true) || bare != name => bare.to_owned(),
+        Err(_) => bare.to_lowercase(),
+    }
+}
+
+fn is_decimal(declared: &str) -> bool {
+    matches!(declared.split(['(', ' ']).next(), Some("decimal" | "numeric" | "number"))
 }
 
 /// None for a nested type or a warehouse's own. Nor has a decimal one, since it is cast, or is a 256-bit number here.

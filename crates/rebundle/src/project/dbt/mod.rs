@@ -158,11 +158,11 @@ impl Reader<'_> {
         let text = self.relations.without_catalogs(sql);
         let (injected, rest) = text.split_at(injected_bytes(&text));
         let options = header::parse(&format!("{rest}\n;{injected}"), Language::Sql)?;
-        let contract = Contract::of(node, self.dialect, self.bare_decimal)?;
-        let text = contract.around(text);
         let function = Function { dialect: self.dialect, ..Function::new(Language::Sql, text) };
         let folder = self.file_of(node).with_file_name("");
         let mut run = header::with(options, function, &folder, into, None)?;
+        let contract = Contract::of(node, &run, self.bare_decimal)?;
+        run.function.text = contract.around(run.function.text);
         run.unique.extend(unique_key(&node.config, &run.unique)?);
         Ok(Model { file: node.original_file_path.clone(), run, contract: contract.families })
     }

@@ -17,17 +17,28 @@ fn start() -> Cluster {
 fn apply(cluster: &Cluster, name: &str, adapter: &str, config: &str, fee: &str) -> Output {
     let all =
         [("block_number", "bigint"), ("Receiver", "varchar(9)"), ("sender", "TEXT"), ("fee", fee)];
-    let column = |(name, ty)| format!(r#""{name}": {}"#, json!({"name": name, "data_type": ty}));
+    apply_sql(cluster, (name, SQL), adapter, config, &all)
+}
+
+fn apply_sql(
+    cluster: &Cluster,
+    (name, sql): (&str, &str),
+    adapter: &str,
+    config: &str,
+    all: &[(&str, &str)],
+) -> Output {
+    let column =
+        |(name, ty): &(&str, &str)| format!("{name:?}: {}", json!({"name": name, "data_type": ty}));
     let (materialized, enforced) = (config.trim_end_matches('?'), !config.ends_with('?'));
     let manifest = json!({
         "metadata": {"adapter_type": adapter},
         "nodes": {"model.shop.m": {
             "resource_type": "model", "original_file_path": "models/m.sql", "database": "lake",
-            "schema": "dex", "alias": name, "compiled_code": SQL, "columns": "COLUMNS",
+            "schema": "dex", "alias": name, "compiled_code": sql, "columns": "COLUMNS",
             "config": {"materialized": materialized, "contract": {"enforced": enforced}},
         }},
     });
-    let columns = format!("{{{}}}", all.into_iter().map(column).join(", "));
+    let columns = format!("{{{}}}", all.iter().map(column).join(", "));
     cluster.write("manifest.json", manifest.to_string().replace("\"COLUMNS\"", &columns));
     cluster.run("apply manifest.json")
 }
@@ -69,4 +80,29 @@ fn a_type_that_the_sql_does_not_give_is_refused_by_its_column() {
         apply(&cluster, "m", "duckdb", config, fee).exits(2).says("its contract").says("`fee`");
     }
     cluster.run("table dex.m").exits(2);
+}
+
+#[test]
+fn a_block_column_stays_an_integer_where_the_warehouse_calls_it_a_decimal() {
+    let cluster = start();
+    let sql = "select block_number, 'a' as t from raw.numbers";
+    for (adapter, ty) in
+        [("snowflake", "NUMBER"), ("trino", "decimal(38,0)"), ("bigquery", "numeric")]
+    {
+        let all = [("t", "varchar"), ("BLOCK_NUMBER", ty)];
+        apply_sql(&cluster, (adapter, sql), adapter, "table", &all).exits(0);
+        assert_eq!(row(&cluster, adapter), "a");
+    }
+}
+
+#[test]
+fn a_column_is_found_however_the_sql_and_the_contract_quote_it() {
+    let cluster = start();
+    let sql = r#"select block_number, 'txTo' as "txFrom", 'b' as txTo, 'c' as "from", 'd' as "gasUsed" from raw.numbers"#;
+    let all = ["gasused", "\"from\"", "\"txTo\"", "txFrom"].map(|it| (it, "varchar"));
+    let all = [&all[..], &[("block_number", "bigint")]].concat();
+    for adapter in ["duckdb", "trino"] {
+        apply_sql(&cluster, (adapter, sql), adapter, "table", &all).exits(0);
+        assert_eq!(row(&cluster, adapter), "d,c,b,txTo");
+    }
 }
