@@ -109,6 +109,22 @@ fn earlier_metadata_shows_what_an_expired_snapshot_descended_from() {
     }
 }
 
+/// The file `b` was rolled back, its snapshot has expired, and the metadata that showed it is gone.
+#[test]
+fn known_issue_a_forgotten_rollback_passes_for_appends() {
+    let cluster = Cluster::start("--workers 1 --slots 1");
+    write(&cluster, "iceberg/data/a", 0..1000);
+    write(&cluster, "iceberg/data/b", 1000..2000);
+    let only = json!({"snapshot-id": 7, "summary": {"total-data-files": "1"}});
+    let metadata = json!({"current-snapshot-id": 7, "snapshots": [only]});
+    write_log(&cluster, "iceberg/metadata/v9.metadata.json", &metadata.to_string());
+    cluster.ok("import t iceberg --only '*.parquet'");
+    assert_eq!(
+        cluster.ok("query --csv 'select max(block_number) as n from t'").stdout,
+        "n\n1999\n"
+    );
+}
+
 #[test]
 fn a_hidden_folder_that_cannot_be_walked_is_no_outage() {
     let cluster = Cluster::start("--workers 1 --slots 1");
