@@ -6,7 +6,7 @@
 
 **Cause:** In a long partition, DataFusion's streaming `lead` held all rows, and searched the later ones anew for each row that had no value to find.
 
-**Fix:** A first pass keeps only the values that are not null, while the rows go to scratch. The second counts its way through them.
+**Fix:** The rows go to scratch, and it [reads ahead there](lead-past-nulls-keeps-every-value.md), counting its way through the values that are not null.
 
 **Test:** `lead_past_a_long_run_of_nulls_holds_none_of_its_rows`, `lead_finds_its_value_past_any_run_of_nulls`
 

@@ -335,3 +335,24 @@ fn lead_past_a_long_run_of_nulls_holds_none_of_its_rows() {
     let sql = format!("select block_number, length(data) + coalesce({next}, 0) as x from t");
     assert_total(&with_rows(rows, 1024), &sql, rows * 1024 + 1000 * 1000);
 }
+
+#[test]
+fn lead_holds_none_of_the_values_that_are_far_ahead() {
+    let rows = 300_000;
+    let values = "case when n % 10 > 0 then data end";
+    let next =
+        |by| format!("coalesce(length(lead({values}, {by}) ignore nulls over (order by n)), 0)");
+    let sql = format!("select block_number, {} + {} as x from t", next(1), next(90_000));
+    // The last 100,000 rows have 90,000 values, and the first of those rows has none itself.
+    assert_total(&with_rows(rows, 1024), &sql, (rows - 1 + rows - 99_999) * 1024);
+}
+
+/// A run would ask for room first, and name the column.
+#[test]
+fn known_issue_an_import_is_killed_for_a_page_that_outgrows_its_slot() {
+    let cluster = Cluster::start("--workers 1 --slots 1 --slot-memory 128MiB");
+    let wide = "select 0::bigint as block_number, repeat(md5(1::text), 5000000) as data";
+    cluster.ok(&format!("query --out t__00000000_to_00000999.parquet '{wide}'"));
+    let import = cluster.run("import t t__00000000_to_00000999.parquet");
+    import.exits(2).says("checking the files took more than").says("worker.slot_memory");
+}

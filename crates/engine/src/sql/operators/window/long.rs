@@ -16,11 +16,11 @@ use datafusion::physical_expr::window::{
     PartitionBatches, PartitionKey, PartitionWindowAggStates, WindowEvalContext, WindowExpr,
 };
 use futures::{StreamExt, TryStreamExt};
-use itertools::Itertools;
 use rebundle_columnar::{Scale, unpinned, weight};
 
 use super::frames::{Framed, Frames, GIVEN};
 use super::kernels::{condition, picks_in_frames, standard};
+use super::lead::Lead;
 use super::totals::{Total, lists};
 use super::{Pass, Windows, of_partition, run_on};
 use crate::batches::{assemble, unpin, visible_bytes};
@@ -44,6 +44,7 @@ pub struct Long {
 
 enum Function {
     Total(Total),
+    Lead(Lead),
     /// An aggregate that needs only rows nearby.
     Framed(Box<Frames>),
     /// DataFusion's state of any other such function, for that one partition.
@@ -66,6 +67,7 @@ impl Long {
         for function in &windows.functions {
             functions.push(match Total::new(function)? {
                 Some(total) => Function::Total(total),
+                None if let Some(lead) = Lead::new(function.as_ref()) => Function::Lead(lead),
                 None if function.uses_bounded_memory() => {
                     used.extend(columns_of(function.as_ref()));
                     match Framed::of(function.as_ref()) {
@@ -97,13 +99,13 @@ impl Long {
     fn totals(&mut self) -> impl Iterator<Item = &mut Total> {
         self.functions.iter_mut().filter_map(|function| match function {
             Function::Total(total) => Some(total),
-            Function::Framed(_) | Function::Moving(_) | Function::AtOnce(_) => None,
+            _ => None,
         })
     }
 
     fn moving(&mut self) -> impl Iterator<Item = &mut WindowAggState> {
         self.functions.iter_mut().filter_map(|function| match function {
-            Function::Total(_) | Function::AtOnce(_) => None,
+            Function::Total(_) | Function::Lead(_) | Function::AtOnce(_) => None,
             Function::Framed(frames) => Some(&mut frames.state),
             Function::Moving(states) => Some(&mut states[0].state),
         })
@@ -134,7 +136,7 @@ impl Long {
                 Function::Moving(states) => {
                     expr.evaluate_stateful(&self.frames, states, &WindowEvalContext::default())?;
                 }
-                Function::Total(_) | Function::AtOnce(_) => {}
+                Function::Total(_) | Function::Lead(_) | Function::AtOnce(_) => {}
             }
         }
         let held = self.frames[0].record_batch.num_rows();
@@ -164,13 +166,16 @@ impl Long {
             Source::Scratch { behind, .. } => behind.try_next().await?,
         };
         let rows = rows.expect("it has been read before");
-        let values = self.functions.iter_mut().map(|function| match function {
-            Function::Total(total) => total.values(&rows),
-            Function::Framed(frames) => take_front(&mut frames.state.out_col, count),
-            Function::Moving(states) => take_front(&mut states[0].state.out_col, count),
-            Function::AtOnce(values) => take_front(values, count),
-        });
-        let columns = rows.columns().iter().cloned().map(Ok).chain(values).try_collect()?;
+        let mut columns = rows.columns().to_vec();
+        for (function, expr) in self.functions.iter_mut().zip(&windows.functions) {
+            columns.push(match function {
+                Function::Total(total) => total.values(&rows)?,
+                Function::Lead(lead) => lead.values(expr.as_ref(), &rows).await?,
+                Function::Framed(frames) => take_front(&mut frames.state.out_col, count)?,
+                Function::Moving(states) => take_front(&mut states[0].state.out_col, count)?,
+                Function::AtOnce(values) => take_front(values, count)?,
+            });
+        }
         Ok(Some(assemble(&windows.output, columns, count)?))
     }
 }
@@ -242,6 +247,11 @@ impl Pass {
         }
         let file = file.finish()?.expect("a partition has a row");
         let read = || scratch.read_spill_as_stream_unbuffered(Arc::clone(&file), None);
+        for function in &mut long.functions {
+            if let Function::Lead(lead) = function {
+                lead.read_from(read()?.boxed());
+            }
+        }
         long.source = Source::Scratch { ahead: read()?.boxed(), behind: read()?.boxed() };
         Ok(long)
     }

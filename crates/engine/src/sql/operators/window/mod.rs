@@ -6,6 +6,7 @@
 
 mod frames;
 mod kernels;
+mod lead;
 mod long;
 mod totals;
 

@@ -6,8 +6,8 @@ use std::iter::repeat_n;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, Float64Array, RecordBatch, UInt64Array};
-use arrow::compute::{concat, filter, interleave, is_not_null};
+use arrow::array::{ArrayRef, Float64Array, RecordBatch, UInt64Array};
+use arrow::compute::concat;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::error::Result;
@@ -16,11 +16,11 @@ use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::window::StandardWindowFunctionExpr;
 use datafusion::physical_plan::windows::WindowExpr;
 use itertools::Itertools;
-use rebundle_columnar::{Scale, unpinned, weight};
+use rebundle_columnar::unpinned;
 use rebundle_sql::LISTING;
 
-use super::frames::{Framed, Given, Kept, repeated};
-use super::kernels::{offset, standard};
+use super::frames::{Framed, Kept, repeated};
+use super::kernels::standard;
 use super::{run_on, runs};
 
 pub struct Total {
@@ -38,23 +38,11 @@ enum State {
     /// What those become for the second pass.
     Constant(ScalarValue),
     Tiles(usize),
-    Lead(Lead),
     /// `cume_dist`, or else `percent_rank`.
     Share {
         is_cumulative: bool,
         peers: Peers,
     },
-}
-
-/// `lead ... IGNORE NULLS`, which keeps only the values that are not null. DataFusion's looks through
-/// all later rows for each row that has no value to find.
-struct Lead {
-    /// The place among those values of the one that a row gets, unless it has a value itself.
-    next: usize,
-    found: Given,
-    bytes: usize,
-    /// All that were found, once the second pass has begun.
-    all: Option<ArrayRef>,
 }
 
 /// The runs of rows that the order cannot tell apart, if they reach the end of a batch.
@@ -80,7 +68,6 @@ impl Total {
                     Framed::of(function).expect("it is an aggregate").arguments(rows)?;
                 state.add(&arguments, 0..rows.num_rows(), self.rows)?;
             }
-            State::Lead(lead) => lead.add(function.evaluate_args(rows)?.swap_remove(0))?,
             State::Edge(pick, picked) => {
                 let values = function.evaluate_args(rows)?.swap_remove(0);
                 let values =
@@ -96,11 +83,7 @@ impl Total {
     }
 
     pub fn size(&self) -> usize {
-        match &self.state {
-            State::Aggregate(state) => state.size(),
-            State::Lead(lead) => lead.bytes,
-            _ => 0,
-        }
+        if let State::Aggregate(state) = &self.state { state.size() } else { 0 }
     }
 
     /// The second pass, in the same batches.
@@ -117,7 +100,6 @@ impl Total {
                 return self.values(rows);
             }
             State::Constant(value) => repeated(value, places.len())?,
-            State::Lead(lead) => lead.values(self.function.as_ref(), rows)?,
             State::Tiles(tiles) => {
                 let tiles = places.clone().map(|row| tile(row, all, *tiles) as u64 + 1);
                 Arc::new(UInt64Array::from_iter_values(tiles))
@@ -156,12 +138,6 @@ impl State {
             "first_value" | "last_value" if is_whole => {
                 Some(Self::Edge(call.create_evaluator()?, None))
             }
-            "lag" | "lead" if call.ignore_nulls() => {
-                let next = offset(call).and_then(|it| usize::try_from(it).ok()?.checked_sub(1));
-                next.map(|next| {
-                    Self::Lead(Lead { next, found: Given::default(), bytes: 0, all: None })
-                })
-            }
             "ntile" => call.expressions().first().and_then(|tiles| {
                 let tiles = tiles.downcast_ref::<Literal>()?.value().cast_to(&DataType::UInt64);
                 let tiles = u64::try_from(tiles.ok()?).ok().filter(|tiles| *tiles > 0)?;
@@ -172,29 +148,6 @@ impl State {
             }
             _ => None,
         })
-    }
-}
-
-impl Lead {
-    fn add(&mut self, values: ArrayRef) -> Result<()> {
-        let found = unpinned(&filter(&values, &is_not_null(&values)?)?);
-        self.bytes += weight(std::slice::from_ref(&found), 0..found.len(), Scale::Memory);
-        self.found.push(found)
-    }
-
-    fn values(&mut self, function: &dyn WindowExpr, rows: &RecordBatch) -> Result<ArrayRef> {
-        let all = match &mut self.all {
-            Some(all) => all,
-            none => none.insert(std::mem::take(&mut self.found).joined()?),
-        };
-        // A row that is alone has no neighbour.
-        let default = function.evaluate(&rows.slice(0, 1))?;
-        let has_value = is_not_null(&function.evaluate_args(rows)?[0])?;
-        let picks = has_value.values().iter().map(|has_value| {
-            self.next += usize::from(has_value);
-            if self.next < all.len() { (0, self.next) } else { (1, 0) }
-        });
-        Ok(unpinned(&interleave(&[&*all, &default], &picks.collect_vec())?))
     }
 }
 
