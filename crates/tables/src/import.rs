@@ -11,6 +11,7 @@ mod destination;
 mod find;
 mod follow;
 mod lakes;
+mod listing;
 mod overlap;
 mod snapshot;
 mod upload;

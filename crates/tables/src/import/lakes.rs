@@ -16,6 +16,7 @@ use rebundle_model::Problem;
 use rebundle_sources::draft::Found;
 use regex::bytes::Regex;
 
+use super::listing::list;
 use crate::steps::concurrently;
 use crate::stores::store_problem;
 
@@ -62,7 +63,7 @@ impl Format {
 
 /// All `files` are in one store.
 pub async fn refuse(files: &[Found], only: Option<&str>) -> anyhow::Result<()> {
-    let Some(Found { store, .. }) = files.first() else { return Ok(()) };
+    let Some(Found { store, bucket, .. }) = files.first() else { return Ok(()) };
     let own = BTreeSet::from_iter(files.iter().filter_map(|it| it.meta.location.parent()));
     let holds_all = |root: &Path| own.iter().all(|it| it.prefix_matches(root));
     let shared = own.first().and_then(|it| upwards(it).find(holds_all));
@@ -73,7 +74,8 @@ pub async fn refuse(files: &[Found], only: Option<&str>) -> anyhow::Result<()> {
         folders.into_iter().into_group_map_by(|it| upwards(it).find(|it| !is_partition(it)));
     let mut suspects = BTreeSet::new();
     for (root, folders) in by_root {
-        suspects.extend(may_have_a_log(&**store, &root.unwrap_or_default(), folders).await);
+        let root = root.unwrap_or_default();
+        suspects.extend(may_have_a_log(&**store, bucket.as_deref(), &root, folders).await);
     }
     let is_appended_to = only == Some(EVERY_FILE);
     let judge = |(folder, format): (String, Format)| {
@@ -91,6 +93,7 @@ fn upwards(folder: &Path) -> impl Iterator<Item = Path> + use<> {
 /// The `folders` are `root` and its partitions. There may be one for each bundle, and then one listing tells.
 async fn may_have_a_log(
     store: &dyn ObjectStore,
+    bucket: Option<&str>,
     root: &Path,
     folders: Vec<Path>,
 ) -> BTreeSet<(String, Format)> {
@@ -98,7 +101,7 @@ async fn may_have_a_log(
     if folders.len() <= MAX_FOLDERS_ASKED {
         return all;
     }
-    let (mut found, mut entries) = (BTreeSet::new(), rebundle_s3::list(store, root));
+    let (mut found, mut entries) = (BTreeSet::new(), list(store, bucket, root));
     while let Some(entry) = entries.next().await {
         // A hidden link may lead round in a circle, or a folder be unreadable. An outage shows again.
         let Ok(ObjectMeta { location: path, .. }) = entry else { return all };

@@ -10,6 +10,7 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use rebundle_model::Problem;
 
 use super::{Action, Object, unreadable};
+use crate::import::listing::list;
 use crate::steps::concurrently;
 use crate::stores::store_problem;
 
@@ -38,8 +39,8 @@ impl Log {
         if folder.bucket.is_none() && !std::path::Path::new(&folder.to_string()).is_dir() {
             return Ok(None);
         }
-        let listed = rebundle_s3::list(&*folder.store, &folder.path).try_collect::<Vec<_>>().await;
-        let listed = match listed.map_err(store_problem) {
+        let listed = list(&*folder.store, folder.bucket.as_deref(), &folder.path);
+        let listed = match listed.try_collect::<Vec<_>>().await.map_err(store_problem) {
             Ok(listed) => listed,
             Err(outage) if outage.kind == rebundle_model::ProblemKind::Unavailable => {
                 return Err(outage);
