@@ -3,6 +3,7 @@
 mod forks;
 mod parquet;
 mod render;
+mod scratch;
 mod second_try;
 mod table;
 
@@ -23,6 +24,7 @@ use rebundle_sql::{Select, Table, problem};
 
 pub(crate) use parquet::{PortableWriter, parquet_properties, properties_of_copy};
 pub use render::Preview;
+use scratch::Scratch;
 use table::WholeTable;
 
 /// Past this, a query spills to the temporary folder.
@@ -30,7 +32,10 @@ const QUERY_MEMORY_BYTES: usize = 4 << 30;
 const PLANNING_DEADLINE: Duration = Duration::from_mins(2);
 
 /// A query's rows, computed as they are taken.
-pub struct Answer(SendableRecordBatchStream);
+pub struct Answer {
+    rows: SendableRecordBatchStream,
+    _scratch: Scratch,
+}
 
 /// Reads one version of each table that the `query` names.
 ///
@@ -55,9 +60,10 @@ where
         let rows = Arc::new(WholeTable::new(client.clone(), pin)?);
         tables.insert(name, Table { rows, columns });
     }
+    let scratch = Scratch::new();
     let runtime = RuntimeEnvBuilder::new()
         .with_memory_limit(QUERY_MEMORY_BYTES, 1.0)
-        .with_disk_manager_builder(rebundle_sql::spill_to(std::env::temp_dir()))
+        .with_disk_manager_builder(scratch.disk())
         .build()?;
     let state = select.session(SessionConfig::new(), &runtime, &query.abis, now)?;
     // A task of its own, since planning never yields to a timer.
@@ -83,5 +89,5 @@ where
             .await
             .map_err(second_try::problem)?;
     }
-    Ok(Answer(rows))
+    Ok(Answer { rows, _scratch: scratch })
 }

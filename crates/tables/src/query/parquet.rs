@@ -78,7 +78,7 @@ impl Answer {
                     .hint("name a file in a local folder that you can write")
             })?;
         let failed = || format!("cannot write {shown}");
-        let writer = PortableWriter::new(&mut file, &self.0.schema(), parquet_properties());
+        let writer = PortableWriter::new(&mut file, &self.rows.schema(), parquet_properties());
         let mut writer = writer.with_context(failed)?;
         let mut rows = 0;
         while let Some(batch) = self.next().await? {

@@ -22,7 +22,8 @@ pub struct Preview {
 
 impl Answer {
     pub async fn preview(mut self, most_rows: usize) -> anyhow::Result<Preview> {
-        let columns = self.0.schema().fields().iter().map(|field| field.name().clone()).collect();
+        let columns =
+            self.rows.schema().fields().iter().map(|field| field.name().clone()).collect();
         let mut rows = Vec::new();
         while rows.len() <= most_rows
             && let Some(batch) = self.next().await?
@@ -43,7 +44,7 @@ impl Answer {
     /// A null is nothing and an empty text is `""`, as in PostgreSQL. Lists, structs and maps are JSON.
     pub async fn write_csv(mut self, mut out: impl std::io::Write) -> anyhow::Result<()> {
         let mut text = String::new();
-        csv_line(self.0.schema().fields().iter().map(|it| Some(it.name().as_str())), &mut text);
+        csv_line(self.rows.schema().fields().iter().map(|it| Some(it.name().as_str())), &mut text);
         out.write_all(text.as_bytes())?;
         while let Some(batch) = self.next().await? {
             let fields = batch.schema_ref().fields().iter().zip(batch.columns());
@@ -65,7 +66,7 @@ impl Answer {
         let builder = arrow::json::WriterBuilder::new()
             .with_explicit_nulls(true)
             .with_encoder_factory(Arc::new(JsonText));
-        let names = unique_names(self.0.schema().fields());
+        let names = unique_names(self.rows.schema().fields());
         let mut writer = builder.build::<_, JsonArray>(Vec::new());
         while let Some(batch) = self.next().await? {
             writer.write(&RecordBatch::try_from_iter(
@@ -79,7 +80,7 @@ impl Answer {
     }
 
     pub(super) async fn next(&mut self) -> anyhow::Result<Option<RecordBatch>> {
-        Ok(self.0.try_next().await.map_err(second_try::problem)?)
+        Ok(self.rows.try_next().await.map_err(second_try::problem)?)
     }
 }
 

@@ -49,6 +49,14 @@ fn is_for_memory(error: &DataFusionError) -> bool {
 }
 
 pub fn problem(error: DataFusionError) -> Problem {
+    if let DataFusionError::IoError(error) = error.find_root() {
+        let folder = std::env::temp_dir();
+        return Problem::invalid(format!(
+            "the query cannot spill to {}: {error}",
+            folder.display()
+        ))
+        .hint("set TMPDIR to a folder with more room, or ask for fewer blocks at a time");
+    }
     if !is_for_memory(&error) {
         return rebundle_sql::problem(error);
     }
@@ -79,6 +87,12 @@ mod tests {
     async fn rows(first: SendableRecordBatchStream) -> Result<usize> {
         let rows = or_else(first, || async { Ok(try_of(7, false)) }).await?;
         rows.try_fold(0, async |all, batch| Ok(all + batch.num_rows())).await
+    }
+
+    #[test]
+    fn a_full_disk_is_not_blamed_on_the_sql() {
+        let full = problem(std::io::Error::from(std::io::ErrorKind::StorageFull).into());
+        assert!(full.message.contains("cannot spill") && full.hint.unwrap().contains("TMPDIR"));
     }
 
     #[tokio::test]
