@@ -7,6 +7,8 @@ use std::mem::take;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::error::Result;
+use datafusion::functions::math::expr_fn::abs;
 use datafusion::logical_expr::{Expr, Operator, cast, lit, when};
 
 use super::implicit;
@@ -24,6 +26,8 @@ use crate::rewrite::call_of;
 
 /// A decimal that SQL makes of mixed 64-bit integers has no more.
 const NARROW_DIGITS: u8 = 21;
+/// From here on, a double stands for several integers.
+const FIRST_AMBIGUOUS: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 
 /// Whether it may be what a conversion made of a word.
 pub fn is_wide_decimal(ty: &DataType) -> bool {
@@ -59,6 +63,15 @@ impl Computed {
             Some(value) => lit(value.to_string()),
             None => self.formula.call(DataType::Utf8View, double, self.inputs),
         }
+    }
+
+    /// The same, without a fraction that a cast `to` that type drops.
+    fn digits_for(mut self, to: &DataType, double: Expr) -> Expr {
+        if is_whole(to) {
+            let how = if to.is_integer() { Rounding::Trunc } else { Rounding::Round };
+            self.formula = Formula::Round(how, self.formula.into());
+        }
+        self.digits(double)
     }
 }
 
@@ -271,12 +284,31 @@ pub fn round_last(expr: &mut Expr, scope: &Scope) {
 
 /// Takes what is cast to an integer or a whole decimal.
 pub fn before_whole_cast(value: &mut Expr, to: &DataType, scope: &Scope) {
-    let Some(mut computed) = Computed::of(value, scope) else { return };
+    let Some(computed) = Computed::of(value, scope) else { return };
     if computed.is_wide || computed.formula.is_whole() && is_wide_decimal(to) {
-        let how = if to.is_integer() { Rounding::Trunc } else { Rounding::Round };
-        computed.formula = Formula::Round(how, computed.formula.into());
-        *value = computed.digits(take(value));
+        *value = computed.digits_for(to, take(value));
     }
+}
+
+/// Takes what is cast by `convert`. Where a choice among doubles may have rounded a number, its digits are cast instead.
+pub fn before_cast_of_choice(
+    value: &mut Expr,
+    to: &DataType,
+    convert: fn(Expr, DataType) -> Expr,
+    scope: &Scope,
+) -> Result<()> {
+    let is_exact_type = to.is_integer() || to.is_decimal();
+    if is_exact_type
+        && scope.exact.is_none()
+        && scope.data_type(value) == DataType::Float64
+        && value.exists(|it| Ok(is_rounding_choice(it, scope)))?
+        && let Some(computed) = Computed::of(value, scope)
+    {
+        let is_large = abs(value.clone()).gt_eq(lit(FIRST_AMBIGUOUS));
+        let exact = convert(computed.digits_for(to, value.clone()), to.clone());
+        *value = when(is_large, exact).otherwise(convert(take(value), to.clone()))?;
+    }
+    Ok(())
 }
 
 /// Takes operands whose order against the first is asked, in one row. A rounded double among them

@@ -8,7 +8,8 @@ use datafusion::error::Result;
 use datafusion::functions_nested::expr_fn::{array_element, map_extract, map_keys};
 use datafusion::logical_expr::expr::{InList, InSubquery, ScalarFunction, SetComparison};
 use datafusion::logical_expr::{
-    Cast, Expr, ExprSchemable, Operator, ScalarUDF, SortExpr, Subquery, TryCast, lit, when,
+    self, Cast, Expr, ExprSchemable, Operator, ScalarUDF, SortExpr, Subquery, TryCast, lit,
+    try_cast, when,
 };
 
 use super::comparison::{Test, as_digits, compare, order, search, spell_as_sought, spellings};
@@ -83,10 +84,14 @@ pub fn resolve(expr: &mut Expr, scope: &Scope) -> Result<()> {
             }
             unify(&mut operands(results.into_iter().chain(case.else_expr.as_deref_mut()), scope))?;
         }
-        Expr::Cast(Cast { expr: value, field }) => cast(value, field.data_type(), scope)?,
+        Expr::Cast(Cast { expr: value, field }) => {
+            cast(value, field.data_type(), scope)?;
+            doubles::before_cast_of_choice(value, field.data_type(), logical_expr::cast, scope)?;
+        }
         Expr::TryCast(TryCast { expr: value, field }) => {
             cast(value, field.data_type(), scope)?;
             check_try_cast(value, field.data_type(), scope)?;
+            doubles::before_cast_of_choice(value, field.data_type(), try_cast, scope)?;
         }
         Expr::AggregateFunction(call) => {
             // With `DISTINCT`, a sort key must stay one of the arguments.

@@ -347,6 +347,54 @@ async fn a_maps_key_and_each_test_of_lists_take_no_hex_for_decimal() {
 }
 
 #[tokio::test]
+async fn a_cast_of_a_choice_among_doubles_keeps_an_integers_digits() {
+    let session = session();
+    let fees = "SELECT 1234567890123456789 AS wei, 100 AS small, 0.29::DOUBLE AS rate, \
+                NULL::BIGINT AS absent";
+    session.register_batch("fees", query(&session, fees).await).unwrap();
+    for (value, expected) in [
+        ("CAST(coalesce(wei, 0.0) AS DECIMAL(38, 0))", "#"),
+        ("CAST(coalesce(wei, 0.0) AS DECIMAL(38, 2))", "#.00"),
+        ("CAST(CASE WHEN wei > 0 THEN wei ELSE 0.0 END AS BIGINT)", "#"),
+        ("CAST(greatest(wei, 0.0) AS BIGINT)", "#"),
+        ("CAST(least(-wei, 1e30) AS BIGINT)", "-#"),
+        ("CAST(round(coalesce(absent, wei, 0.5)) AS BIGINT)", "#"),
+        ("CAST(coalesce(wei, 0.0) / 7 AS DECIMAL(38, 2))", "176366841446208112.71"),
+        ("TRY_CAST(nullif(wei, 0.5) AS BIGINT)", "#"),
+        ("TRY_CAST(coalesce(wei, 0.5) AS INT) IS NULL", "true"),
+        ("CAST(coalesce(absent, NULL, rate * absent) AS BIGINT) IS NULL", "true"),
+        ("CAST(coalesce(absent, rate) AS DECIMAL(9, 2))", "0.29"),
+        ("CAST(coalesce(absent, small * rate) AS BIGINT) = CAST(small * rate AS BIGINT)", "true"),
+    ] {
+        let got = answer(&session, &format!("SELECT ({value})::TEXT FROM fees")).await;
+        assert_eq!(got, expected.replace('#', "1234567890123456789"), "{value}");
+    }
+    let got = answer(&session, "SELECT CAST(coalesce(wei, 0.5) AS INT) FROM fees").await;
+    assert!(got.contains("Int32"), "{got}");
+}
+
+#[tokio::test]
+async fn known_issue_a_cast_rounds_an_integer_that_has_become_a_double() {
+    let session = session();
+    let fees = query(&session, "SELECT 1234567890123456789 AS wei").await;
+    session.register_batch("fees", fees).unwrap();
+    for (sql, expected) in [
+        (
+            "CAST(x AS BIGINT) FROM (SELECT coalesce(wei, 0.0) AS x FROM fees)",
+            "1234567890123456768",
+        ),
+        (
+            "CAST(coalesce(wei::DECIMAL(38, 0), (wei % 2)::DOUBLE) AS BIGINT) FROM fees",
+            "1234567890123456768",
+        ),
+        ("CAST(coalesce(wei, exp(wei % 2)) AS BIGINT) FROM fees", "1234567890123456768"),
+        ("CAST(coalesce(wei, 0.0) - coalesce(wei - 1, 0.0) AS BIGINT) FROM fees", "0"),
+    ] {
+        assert_eq!(answer(&session, &format!("SELECT {sql}")).await, expected, "{sql}");
+    }
+}
+
+#[tokio::test]
 async fn an_integer_that_is_chosen_among_doubles_keeps_its_digits_or_fails() {
     let session = session();
     let fees = "SELECT 1234567890123456789 AS wei, 1152921504606846976::DOUBLE AS stored, \
