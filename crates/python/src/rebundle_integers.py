@@ -175,7 +175,13 @@ def adapt_frames(compat: Any) -> None:
                 frame.isetitem(place, exact.set_axis(frame.index))
         return frame
 
+    def of_frame(convert: Conversion, frame: Any, *args: Any, **options: Any) -> Any:
+        if COLUMN_FILE.stem in sys.modules:
+            frame = column_module().with_wide_columns(frame)
+        return convert(frame, *args, **options)
+
     wrap(compat, ["table_to_dataframe"], to_frame)
+    wrap(compat, ["dataframe_to_arrays"], of_frame)
 
 
 def has_inexact_doubles(column: pa.Array | pa.ChunkedArray, needs_a_null: bool = True) -> bool:

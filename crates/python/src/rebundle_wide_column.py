@@ -5,14 +5,28 @@ left alone, or filtered, joined and stored. Arithmetic that gives doubles or tru
 on doubles. All that would show a rounded integer is refused.
 """
 
-from collections.abc import Sequence
+import contextlib
+import operator
+from collections.abc import Callable, Sequence
 from typing import Any, NoReturn
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
+import pyarrow.compute as pc
 from pandas.api.extensions import ExtensionArray, ExtensionDtype, take
 from rebundle_integers import FOR_PANDAS, has_inexact_doubles, rounded
+from rebundle_wrapping import Conversion, wrap
+
+# These give one of the values, and the others a double.
+PICKS = ("first", "last", "max", "min")
+STATISTICS = ("mean", "median", "sem", "std", "var")
+
+
+def comparison(compare: Callable[[Any, Any], Any]) -> Any:
+    return lambda it, other: compare(
+        it.value, other.item() if isinstance(other, np.generic) else other
+    )
 
 
 class WideInteger:
@@ -24,8 +38,16 @@ class WideInteger:
     def __float__(self) -> float:
         return float(self.value)
 
-    def __eq__(self, other: object) -> bool:
-        return self.value == (other.item() if isinstance(other, np.generic) else other)
+    @property  # type: ignore[misc]
+    def __class__(self) -> Any:
+        """A function that asks must take it as it takes the column's other items."""
+        return float
+
+    def __reduce_ex__(self, _: object) -> Any:
+        return WideInteger, (self.value,)
+
+    __eq__, __lt__, __le__ = map(comparison, (operator.eq, operator.lt, operator.le))
+    __gt__, __ge__ = map(comparison, (operator.gt, operator.ge))
 
     def __hash__(self) -> int:
         return hash(self.value)
@@ -36,11 +58,27 @@ class WideInteger:
     def __truediv__(self, other: float) -> float:
         return float(self) / other
 
+    def __rtruediv__(self, other: float) -> float:
+        return other / float(self)
+
+    def __mul__(self, other: object) -> float:
+        """A whole float may be the item of another column of integers."""
+        if isinstance(other, WideInteger) or not isinstance(other, float) or other.is_integer():
+            self.refuse()
+        return float(self) * other
+
+    __rmul__ = __mul__
+
+    def __neg__(self) -> "WideInteger":
+        return WideInteger(-self.value)
+
+    def __abs__(self) -> "WideInteger":
+        return WideInteger(abs(self.value))
+
     def refuse(self, *_: object) -> NoReturn:
         raise rounded(None, "pandas", FOR_PANDAS)
 
-    __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __floordiv__ = __mod__ = refuse
-    __lt__ = __le__ = __gt__ = __ge__ = __neg__ = __abs__ = __int__ = refuse
+    __add__ = __radd__ = __sub__ = __rsub__ = __floordiv__ = __mod__ = __int__ = refuse
 
 
 class WideType(ExtensionDtype):  # type: ignore[misc]
@@ -67,7 +105,38 @@ class WideColumn(np.lib.mixins.NDArrayOperatorsMixin, ExtensionArray):  # type: 
     def refuse(self, *_: object, **__: object) -> NoReturn:
         raise rounded(self.name, "pandas", FOR_PANDAS)
 
-    _reduce = _accumulate = _groupby_op = _quantile = _rank = interpolate = round = refuse
+    _accumulate = _quantile = _rank = interpolate = refuse
+
+    def round(self, decimals: int = 0, *_: object, **__: object) -> Any:
+        return self.copy() if decimals >= 0 else self.refuse()
+
+    def _reduce(self, name: str, *, keepdims: bool = False, **options: Any) -> Any:
+        if name in PICKS:
+            pick = getattr(pc, name)(self.integers, skip_nulls=options.get("skipna", True))
+            picked = WideColumn(pa.array([pick.as_py()], pick.type), self.name)
+            return picked if keepdims else picked[0]
+        if name not in (*STATISTICS, "all", "any"):
+            self.refuse()
+        result = getattr(pd.Series(self.astype(float)), name)(**options)
+        return np.array([result]) if keepdims else result
+
+    def _groupby_op(self, *, how: str, **options: Any) -> Any:
+        if how in PICKS:
+            integers = pd.arrays.IntegerArray(self._values_for_argsort().copy(), self.isna())
+            return WideColumn(integers._groupby_op(how=how, **options).__arrow_array__(), self.name)
+        if how not in STATISTICS:
+            self.refuse()
+        doubles = pd.arrays.FloatingArray(self.astype(float).copy(), self.isna())
+        return doubles._groupby_op(how=how, **options).to_numpy(float, na_value=np.nan)
+
+    def isin(self, values: Any) -> Any:
+        sought = set(values.tolist())
+        is_found = np.array([it in sought for it in self], dtype=bool)
+        return np.where(self.isna(), pd.isna(values).any(), is_found)
+
+    def _values_for_json(self) -> Any:
+        """pandas crashes if this raises."""
+        return np.array(self.integers.to_pylist(), dtype=object)
 
     @classmethod
     def _from_sequence(cls, values: Any, *, dtype: Any = None, copy: bool = False) -> Any:
@@ -153,6 +222,9 @@ class WideColumn(np.lib.mixins.NDArrayOperatorsMixin, ExtensionArray):  # type: 
             return NotImplemented
         if method != "__call__" or options or ufunc.nout > 1:
             self.refuse()
+        if sign := {np.absolute: pc.abs_checked, np.negative: pc.negate_checked}.get(ufunc):
+            return WideColumn(sign(self.integers.cast(pa.int64())), self.name)
+        given = tuple(it.value if type(it) is WideInteger else it for it in given)
 
         def of(convert: Any) -> Any:
             return ufunc(*(convert(it) if isinstance(it, WideColumn) else it for it in given))
@@ -163,6 +235,31 @@ class WideColumn(np.lib.mixins.NDArrayOperatorsMixin, ExtensionArray):  # type: 
             self.refuse()
         is_null = np.logical_or.reduce([it.isna() for it in given if isinstance(it, WideColumn)])
         return np.where(is_null, of(lambda it: it.astype(float)), exact)
+
+
+def with_wide_columns(frame: Any) -> Any:
+    """pandas makes objects of such a column's items, as in a loop over rows or beside a batch of small ones."""
+    frame = frame.copy(deep=False)
+    for place, (_, column) in enumerate(list(frame.items())):
+        if column.dtype == "object" and WideInteger in set(map(type, column.to_numpy())):
+            # If it has other values too, it is refused as mixed.
+            with contextlib.suppress(TypeError, ValueError, OverflowError):
+                frame.isetitem(place, WideColumn._from_sequence(column))
+    return frame
+
+
+def to_json(convert: Conversion, data: Any, **options: Any) -> Any:
+    """pandas would write the attributes of an item that is among objects."""
+    is_of_pandas = isinstance(data, pd.Series | pd.DataFrame)
+    if is_of_pandas and WideInteger in set(map(type, data.to_numpy(object).flat)):
+        of_other = options.get("default_handler") or vars
+        options["default_handler"] = lambda it: (
+            it.value if type(it) is WideInteger else of_other(it)
+        )
+    return convert(data, **options)
+
+
+wrap(pd.io.json._json, ["ujson_dumps"], to_json)
 
 
 def as_item(value: int | None) -> Any:

@@ -183,7 +183,9 @@ fn a_conversion_with_a_schema_or_by_column_changes_no_value() {
         ("wide.to_pandas().x + 1", "`x` holds a null"),
         ("wide.to_pandas().x.fillna(0) % 1000", "pandas would round"),
         ("wide.to_pandas().x.map(int, na_action='ignore')", "pandas would round"),
-        ("wide.to_pandas().groupby([0, 0]).max()", "pandas would round"),
+        ("wide.to_pandas().groupby([0, 0]).sum()", "pandas would round"),
+        ("wide.to_pandas().x.apply(lambda it: it * 2.0)", "pandas would round"),
+        ("pa.table(pd.DataFrame(dict(x=[wide.to_pandas().x[0], 1.5])))", "mixed objects"),
         ("np.sort(wide.to_pandas().x)", "pandas would round"),
         ("wide.to_pandas(types_mapper=pd.ArrowDtype).x.to_numpy()", "numpy would round"),
         ("wide.to_pandas(types_mapper=pd.ArrowDtype).values", "numpy would round"),
@@ -323,6 +325,32 @@ fn a_frame_with_integers_beside_a_null_keeps_them_and_gives_the_doubles_that_are
         ("np.log2(t.to_pandas().x)", "[60.0, nan]"),
         ("t.to_pandas().x > B - 1", "[True, False]"),
         ("t.to_pandas().x != B + 1", "[True, True]"),
+    ]
+    .into_iter()
+    .map(|(call, expected)| (call, expected.replace('#', "1152921504606846977")))
+    .unzip();
+    assert_eq!(values_of(&calls), expected);
+}
+
+#[test]
+fn such_a_column_and_its_items_give_all_that_needs_no_rounded_integer() {
+    let (calls, expected): (Vec<_>, Vec<_>) = [
+        ("t.to_pandas().x.apply(lambda it: isinstance(it, float))", "[True, True]"),
+        ("t.to_pandas().x.apply(lambda it: it > B - 1)", "[True, False]"),
+        ("t.to_pandas().x.apply(lambda it: it * 2**-60)", "[1.0, nan]"),
+        ("pa.table(dict(k=[0] * 3, x=[B, None, 5])).to_pandas().sort_values(['k', 'x']).index", "[2, 0, 1]"),
+        ("t.to_pandas().x.isin([B])", "[True, False]"),
+        ("t.to_pandas().x.isin([B - 1, None])", "[False, True]"),
+        ("t.to_pandas().x / t.to_pandas().x.max()", "[1.0, nan]"),
+        ("np.array([t.to_pandas().x.mean() / 2**60])", "[1.0]"),
+        ("t.to_pandas().x.groupby([0, 0]).mean() / 2**60", "[1.0]"),
+        ("pa.array(t.to_pandas().x.groupby([0, 0]).max())", "[#]"),
+        ("pa.array(t.to_pandas().x.groupby([0, 1]).first())", "[#, None]"),
+        ("pa.array(abs(-t.to_pandas().round(2).x))", "[#, None]"),
+        ("pa.table(pd.concat([t[:1].to_pandas(), t.to_pandas(), t[1:].to_pandas()])[['x']])['x'].chunk(0)", "[#, #, None, None]"),
+        ("pa.table(pd.DataFrame(t.to_pandas().to_dict('records')))['x'].chunk(0)", "[#, None]"),
+        ("pd.Series([t.to_pandas().x.to_json(orient='values')])", "['[#,null]']"),
+        ("pd.Series([t.to_pandas()[['x', 'list']].iloc[0].to_json(orient='values')])", "['[#,[#,null]]']"),
     ]
     .into_iter()
     .map(|(call, expected)| (call, expected.replace('#', "1152921504606846977")))
