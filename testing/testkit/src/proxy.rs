@@ -79,6 +79,7 @@ struct Link {
     spoiled: AtomicU64,
     answered_too_late: AtomicU64,
     half_kept: parking_lot::Mutex<Vec<String>>,
+    stranded: parking_lot::Mutex<Vec<String>>,
     /// How the copies begin of each stalled request whose client is still waiting for it.
     stalled: parking_lot::Mutex<Vec<Vec<u8>>>,
     hedges: AtomicU64,
@@ -100,6 +101,7 @@ impl Proxy {
             spoiled: 0.into(),
             answered_too_late: 0.into(),
             half_kept: Vec::new().into(),
+            stranded: Vec::new().into(),
             stalled: Vec::new().into(),
             hedges: 0.into(),
         });
@@ -158,6 +160,11 @@ impl Proxy {
     /// The key of each object that [`Condition::HalfKeeps`] has struck since the last call.
     pub fn half_kept(&self) -> Vec<String> {
         std::mem::take(&mut self.link.half_kept.lock())
+    }
+
+    /// The key of each request that [`Condition::Strands`] has struck, if it was for an object.
+    pub fn stranded(&self) -> Vec<String> {
+        self.link.stranded.lock().clone()
     }
 
     /// How many stranded requests have since been delivered and answered.
@@ -219,6 +226,11 @@ fn first_line(request: &[u8]) -> std::borrow::Cow<'_, str> {
     String::from_utf8_lossy(request.split(|&byte| byte == b'\r').next().unwrap_or_default())
 }
 
+/// The path without its bucket.
+fn key_of(request: &[u8]) -> Option<String> {
+    Some(first_line(request).split([' ', '?']).nth(1)?.splitn(3, '/').nth(2)?.into())
+}
+
 /// HTTP/1.1 clients send one request at a time, so each request starts a read of its own.
 struct Connection<'a> {
     link: &'a Link,
@@ -275,9 +287,7 @@ impl Connection<'_> {
                         && first_line(request).contains(text)
                         && self.link.strikes(u64::MAX) =>
                 {
-                    let line = first_line(request);
-                    let path = line.split([' ', '?']).nth(1).unwrap_or_default();
-                    self.link.half_kept.lock().extend(path.splitn(3, '/').nth(2).map(String::from));
+                    self.link.half_kept.lock().extend(key_of(request));
                     self.is_half_kept.store(true, Relaxed);
                 }
                 Condition::Full if is_put => {
@@ -309,6 +319,7 @@ impl Connection<'_> {
                 stranding @ Condition::Strands(method, one_in)
                     if request.starts_with(method.as_bytes()) && self.link.strikes(one_in) =>
                 {
+                    self.link.stranded.lock().extend(key_of(request));
                     // A client that sees the break first would never send the rest of its body.
                     let mut request = request.to_vec();
                     while lacks_body(&request) && client.read_buf(&mut request).await? > 0 {}

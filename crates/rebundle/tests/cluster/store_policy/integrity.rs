@@ -72,17 +72,38 @@ fn late_copies_of_uploads_spoil_no_file_under_kms() {
     let etag = || cluster.block_on(store.put(&"same".into(), "bytes".into())).unwrap().e_tag;
     assert_ne!(etag(), etag(), "the store must give the same bytes another ETag");
 
-    let (imports, workers) = (to_store(&cluster, "catalog-1"), to_store(&cluster, "worker-1"));
-    imports.set(Condition::Strands("PUT /rebundle/uploads/", u64::MAX));
-    workers.set(Condition::Strands("PUT ", 2));
-    cluster.import_numbers("more", 0..3);
-    cluster.write("more.sql", "select block_number, n from more");
-    cluster.ok("run more.sql --into t");
-    for link in [imports, workers] {
+    let strand = |from: &str, condition, table: &str, write: &dyn Fn(i64)| {
+        let (link, table) = (to_store(&cluster, from), table.parse().unwrap());
+        // An upload that a race has moved to its next key leaves its late copy nothing to spoil.
+        let struck = (0..10).find_map(|attempt| {
+            link.strike_next(condition);
+            write(attempt);
+            let listed = cluster.block_on(cluster.client().table_files(&table)).unwrap();
+            let mut files = listed.content.source_files(&minio.access(0).bucket);
+            files.retain(|it| link.stranded().contains(&it.key));
+            (!files.is_empty()).then_some(files)
+        });
+        let struck = struck.expect("no late copy is for a file that the table has");
+        let etag = |key: &str| cluster.block_on(store.head(&key.into())).unwrap().e_tag;
+        let etags = || Vec::from_iter(struck.iter().map(|it| (&it.key, etag(&it.key))));
+        let before = etags();
         link.set(Condition::Healthy);
-        let delivered = || link.spoiled() > 0 && link.answered_too_late() == link.spoiled();
+        let delivered = || link.answered_too_late() == link.spoiled();
         eventually("the late copies are answered", || delivered().then_some(()).ok_or("not yet"));
-    }
+        assert_eq!(etags(), before, "a file was written again");
+    };
+    let first_upload = Condition::Strands("PUT /rebundle/uploads/", u64::MAX);
+    strand("catalog-1", first_upload, "more", &|attempt| {
+        assert_eq!(attempt, 0, "an import's uploads do not race");
+        cluster.import_numbers("more", 0..3);
+    });
+    strand("worker-1", Condition::Strands("PUT ", 2), "t", &|attempt| {
+        // Each try has other rows, or it would keep the files of the last.
+        cluster.write("more.sql", format!("select block_number, n + {attempt} as n from more"));
+        cluster.ok("run more.sql --into t");
+    });
+    let rows = cluster.numbers("t");
+    assert!((0..10).any(|attempt| rows == numbers(0..3, |n| n + attempt)));
 
     cluster.ok("verify t");
     cluster.ok("run copy.sql --into copy");
@@ -90,7 +111,7 @@ fn late_copies_of_uploads_spoil_no_file_under_kms() {
     cluster.ok("declare numbers --replaces more");
     cluster.ok("run double.sql --into t --id doubled");
     cluster.ok("rollback doubled");
-    assert_eq!(cluster.numbers("t"), numbers(0..3, |n| n));
+    assert_eq!(cluster.numbers("t"), rows);
 }
 
 #[test]
