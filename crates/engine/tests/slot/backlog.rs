@@ -1,5 +1,6 @@
 //! Python `transform`s without a `SOURCE`, on a shared scan.
 
+use std::fs;
 use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,10 @@ use std::time::Duration;
 use arrow::array::{BinaryArray, RecordBatch};
 use itertools::Itertools;
 use rebundle_model::Span;
-use rebundle_model::worker_link::Ending;
+use rebundle_model::slot_link::FromSlot;
+use rebundle_model::worker_link::{Ending, Report};
+use rebundle_testkit::processes::is_alive;
+use tempfile::TempDir;
 
 use crate::data::{Shape, logs};
 use crate::harness::{Attempt, Run, Slot, Table, World};
@@ -124,11 +128,47 @@ fn each_fails_alone_and_sees_no_file_of_another() {
 fn one_whose_state_is_evicted_between_its_turns_leaves_without_rows() {
     let world = World::new();
     let (mut slot, table) = (world.slot_apart(MEMORY, NO_CHECKPOINTS), large(&world));
-    // The slot makes room as soon as the second has loaded. Its watcher could miss a peak within one turn.
+    // The slot makes room as soon as the second has loaded.
     let hoard = "BATCH_ROWS = 500\nkept = b'x' * (120 << 20)";
     let runs = [(); 2].map(|()| submit(&mut slot, &table, hoard, ""));
     let shared = together(&mut slot, &runs, ALL);
     assert_eq!((&shared[0].ending, &shared[0].results[..]), (&Ending::Unshared, &[][..]));
+}
+
+#[test]
+fn the_watcher_evicts_one_that_waits_while_another_grows_within_its_turn() {
+    let world = World::new();
+    let (mut slot, table) = (world.slot_apart(MEMORY, NO_CHECKPOINTS), large(&world));
+    let folder = TempDir::new().unwrap();
+    // It is there from the second's first call until the first one's process has ended.
+    let flag = folder.path().join("flag");
+    let hoard = "globals().update(kept=b'x' * (120 << 20))";
+    let first = format!("if block == 1000: {hoard}; print(os.getpid(), flush=True)");
+    let second = format!(
+        "if block == 1000:
+        print('ready', flush=True)
+        while not os.path.exists({flag:?}): time.sleep(0.01)
+        {hoard}
+        while os.path.exists({flag:?}): time.sleep(0.01)"
+    );
+    let runs = [first, second].map(|it| submit(&mut slot, &table, "BATCH_ROWS = 500", &it));
+    let (task, mut printed) = (slot.start_as(&runs.each_ref(), ALL, true), String::new());
+    let mut may_grow = false;
+    let shared = slot.follow(&task, |_, message| {
+        if let FromSlot::Report(Report::Output { text, .. }) = message {
+            printed.push_str(text);
+        }
+        let Some(pid) = printed.strip_suffix("\nready\n") else { return };
+        let first_lives = is_alive(pid.parse().unwrap());
+        if !std::mem::replace(&mut may_grow, true) {
+            assert!(first_lives, "it was evicted before the other grew");
+            fs::write(&flag, "").unwrap();
+        } else if !first_lives && flag.exists() {
+            fs::remove_file(&flag).unwrap();
+        }
+    });
+    assert_eq!((&shared[0].ending, &shared[0].results[..]), (&Ending::Unshared, &[][..]));
+    assert_eq!((&shared[1].ending, shared[1].tiles_from(0)), (&Ending::Finished, 1000));
 }
 
 #[test]
