@@ -87,6 +87,15 @@ impl Content {
         std::iter::successors(self.making.as_ref(), |it| it.updated()?.making.as_ref())
     }
 
+    /// The first block of the chain that has a part in them, or `u32::MAX`.
+    pub fn first_block(&self) -> u32 {
+        let Some(own) = self.trace.first() else { return u32::MAX };
+        // A total moves rows to an earlier block of their bundle.
+        let (from, values) = (own.block, BTreeSet::from_iter(self.trace.iter().map(|it| it.value)));
+        let rows = self.reads.iter().flat_map(|it| in_blocks(&it.rows, from..u32::MAX));
+        rows.filter(|it| values.contains(&it.value)).map(|it| it.block).min().unwrap_or(u32::MAX)
+    }
+
     pub fn imports(&self) -> BTreeSet<usize> {
         self.reads.iter().map(|it| it.table).collect()
     }

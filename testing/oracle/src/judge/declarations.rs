@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::rc::Rc;
 
 use itertools::Itertools;
 
 use super::names::Change;
+use super::version::Version;
 use super::{Judge, Verdict, Violation, ensure, refuse};
 use crate::Scene;
 use crate::drivers::{End, Outcome};
@@ -18,6 +20,12 @@ pub struct Declared {
     pub is_complete: bool,
     pub replaces: BTreeSet<usize>,
     pub stamps: BTreeSet<String>,
+}
+
+/// The two imports of a `--replaces` that a refusal has offered, as they were then.
+pub struct Offer {
+    pub new: Rc<Version>,
+    pub old: Rc<Version>,
 }
 
 impl Judge<'_> {
@@ -77,7 +85,7 @@ impl Judge<'_> {
 
     /// A refusal offers `--replaces` unless the new import has fewer rows than the old, and then names such blocks.
     pub fn check_counts(
-        &self,
+        &mut self,
         offered: &[Step],
         withheld: &[(Declaration, Range<u32>)],
     ) -> Verdict {
@@ -85,6 +93,7 @@ impl Judge<'_> {
             if let Step::Declare(it) = step {
                 let block = self.short_blocks(it, false).and_then(|it| it.first().copied());
                 ensure!(block.is_none(), UselessHint, "the counts of {block:?} contradict `{it}`");
+                self.offers.extend(self.offer(it).filter(|it| it.new.dataset == it.old.dataset));
             }
         }
         for (it, Range { start, end }) in withheld {
@@ -95,17 +104,19 @@ impl Judge<'_> {
         Ok(())
     }
 
-    /// Those in which the import has fewer rows than the one that it would replace, if only one has had that name.
-    /// Unless `any` counts, it has some rows there, so they are no gap.
-    fn short_blocks(
-        &self,
-        Declaration { import, word }: &Declaration,
-        any: bool,
-    ) -> Option<Vec<u32>> {
+    /// Nothing unless it is a `--replaces`, and only one import has had the old name.
+    fn offer(&self, Declaration { import, word }: &Declaration) -> Option<Offer> {
         let Word::Replaces(old) = word else { return None };
         let table = self.tables.iter().positions(|it| it.names.contains(old)).exactly_one().ok()?;
         let [new, old] = [self.names.get(import)?, self.names.get(old).filter(|it| **it == table)?];
-        let [new, old] = [self.tables[*new].version.as_ref()?, self.tables[*old].version.as_ref()?];
+        let [new, old] = [new, old].map(|it| self.tables[*it].version.clone());
+        Some(Offer { new: new?, old: old? })
+    }
+
+    /// Those in which the import has fewer rows than the one that it would replace.
+    /// Unless `any` counts, it has some rows there, so they are no gap.
+    fn short_blocks(&self, declaration: &Declaration, any: bool) -> Option<Vec<u32>> {
+        let Offer { new, old } = self.offer(declaration)?;
         let blocks = old.rows.iter().map(|it| it.block).dedup();
         let blocks = blocks.filter(|it| new.block(*it).rows < old.block(*it).rows);
         Some(blocks.filter(|it| any || new.block(*it).rows > 0).collect())

@@ -5,10 +5,15 @@
 //! assumptions excuse that:
 //!
 //! - The user's word is true: a declaration, a range in a name, a manifest, or an option of `import` or `publish`.
+//!   A declaration that a refusal has offered against its own counts is not the user's word.
 //! - An export is whole when a bundle first reads it.
+
+use std::iter::successors;
 
 use itertools::Itertools;
 
+use super::content::{Content, Making};
+use super::declarations::Offer;
 use super::replacing::Swap;
 use super::version::Version;
 use crate::Scene;
@@ -43,6 +48,14 @@ impl Swap<'_> {
         if let Some(Row { block, .. }) = self.row_beyond_the_end() {
             return Loss::Evident(format!("the table is cut short of block {block}"));
         }
+        if let Some(Row { value, .. }) = self.row_cut_off() {
+            return Loss::Evident(format!("the table is cut short of row {value}"));
+        }
+        if let Some(Row { value, .. }) = self.row_lost_to_an_offer() {
+            return Loss::Evident(format!(
+                "a declaration that a refusal offered has cost row {value}"
+            ));
+        }
         let whole = |it: &Version| self.true_rows(it).to_vec();
         if self.lost_row(&whole).is_none() {
             return Loss::None;
@@ -66,14 +79,40 @@ impl Swap<'_> {
         in_blocks(&self.old.rows, end..self.first_retracted().max(end)).first()
     }
 
+    /// One of the chain's that the new rows would have kept, had their sources been read up to the first retracted block.
+    /// A total hides it from [`Self::row_beyond_the_end`].
+    fn row_cut_off(&self) -> Option<Row> {
+        let (making, end) = (self.new.making.as_ref()?, self.first_retracted());
+        let uncut = (making.end < end).then(|| Content::made(Making { end, ..making.clone() }))?;
+        self.lacking_from(&uncut.trace)
+    }
+
+    /// One of a block in which the counts spoke against a `--replaces` when a refusal offered it.
+    fn row_lost_to_an_offer(&self) -> Option<Row> {
+        let mut offers = self.judge.offers.iter().filter(|it| self.had_read(&it.old));
+        offers.find_map(|Offer { new, old }| {
+            let is_short = |it: &&Row| new.block(it.block).rows < old.block(it.block).rows;
+            let short = self.rows(old).iter().filter(is_short);
+            let missing = short.filter(|it| !self.is_retracted(it)).copied().collect_vec();
+            self.lost_row(&|it| {
+                let missing = missing.iter().filter(|_| std::ptr::eq(it, &**new));
+                self.rows(it).iter().merge(missing).dedup().copied().collect()
+            })
+        })
+    }
+
     /// One that the new rows would have kept, had each import had `its_rows`.
     fn lost_row(&self, its_rows: &dyn Fn(&Version) -> Vec<Row>) -> Option<Row> {
         let Self { old, new, .. } = *self;
         if new.reads.iter().all(|it| has_all(self.rows(it), &its_rows(it))) {
             return None;
         }
-        let whole = new.trace_with(old, its_rows);
-        let [had, has, due] = [&old.trace, &new.trace, &whole].map(|it| counter(it));
+        self.lacking_from(&new.trace_with(old, its_rows))
+    }
+
+    /// One of a `whole` trace that the old rows had, and the new ones lack.
+    fn lacking_from(&self, whole: &[Row]) -> Option<Row> {
+        let [had, has, due] = [&self.old.trace[..], &self.new.trace[..], whole].map(counter);
         whole.iter().find(|row| has(row) < had(row).min(due(row))).copied()
     }
 
@@ -84,9 +123,28 @@ impl Swap<'_> {
             && self.old.reads.iter().all(|it| !has_it(self.present(it)))
     }
 
-    /// Whether a table between has lost it by `publish --allow-shrink`.
-    fn is_given_up(&self, row: &Row) -> bool {
-        self.new.ancestors.iter().any(|it| self.judge.tables[it.0].given_up.contains(&row.value))
+    /// Whether the bundle had it from a table that lost it by `publish --allow-shrink`, and the new rows are the
+    /// first to read a `version` through the published one.
+    fn is_given_up(&self, version: &Version, row: &Row) -> bool {
+        let was_read = |table: usize| self.old.ancestors.iter().any(|it| it.0 == table);
+        self.new.ancestors.iter().any(|(published, content)| {
+            let mut given_up = self.judge.tables[*published].given_up.iter();
+            given_up.any(|(replaced, values)| values.contains(&row.value) && was_read(*replaced))
+                && !was_read(*published)
+                && content.imports().contains(&version.table)
+        })
+    }
+
+    /// Whether a table between, or one in whose place that was published, had it from this import before a `--replace`.
+    fn is_replaced_away(&self, version: &Version, row: &Row) -> bool {
+        let is_between = |table: usize| {
+            let mut line = successors(Some(table), |it| self.judge.tables[*it].replaced_by);
+            line.any(|table| self.new.ancestors.iter().any(|it| it.0 == table))
+        };
+        let runs = self.judge.runs.values().filter(|it| is_between(it.table));
+        let mut reads = runs.flat_map(|it| &it.written[self.bundle]).flat_map(|it| &it.reads);
+        version.has_given_up(row)
+            && reads.any(|it| it.table == version.table && it.rows.binary_search(row).is_ok())
     }
 
     fn true_rows(&self, version: &Version) -> &[Row] {
@@ -111,8 +169,8 @@ impl Swap<'_> {
                     let has_word = |it: &Version| it.block(row.block).has_users_word();
                     let lacks_it = |it: &Version| it.rows.binary_search(row).is_err();
                     (is_declared || has_word(version) || has_word(present)) && lacks_it(present)
-                        || is_old && version.has_given_up(row)
-                        || is_old && self.is_given_up(row)
+                        || is_old && self.is_replaced_away(version, row)
+                        || is_old && self.is_given_up(version, row)
                         || replacers.iter().any(|it| lacks_it(it))
                 };
                 self.true_rows(version)

@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use self::content::Content;
-use self::declarations::Declared;
+use self::declarations::{Declared, Offer};
 use self::losses::Loss;
 use self::names::Change;
 use self::runs::Run;
@@ -94,8 +94,8 @@ struct Table {
     retractions: Vec<u32>,
     /// The table that was published over it.
     replaced_by: Option<usize>,
-    /// The values of the chain's rows that `publish --allow-shrink` took from the table that it replaced.
-    given_up: BTreeSet<i64>,
+    /// The values of the chain's rows that its `publish --allow-shrink` took from each table that it replaced.
+    given_up: BTreeMap<usize, BTreeSet<i64>>,
     is_damaged: [bool; BUNDLES],
     was_damaged: bool,
     /// Some of its earlier versions may be gone.
@@ -109,6 +109,7 @@ pub struct Judge<'a> {
     names: BTreeMap<Name, usize>,
     changes: BTreeMap<Name, Vec<Change>>,
     runs: BTreeMap<RunNo, Run>,
+    offers: Vec<Offer>,
     /// What the tables hold after the step that is being judged.
     seen: Tables,
     pub scenes: Scenes,
@@ -116,8 +117,8 @@ pub struct Judge<'a> {
 
 impl<'a> Judge<'a> {
     pub fn new(chain: &'a Chain) -> Self {
-        let (tables, names, changes, runs, seen, scenes) = Default::default();
-        Self { chain, tables, names, changes, runs, seen, scenes }
+        let (tables, names, changes, runs, offers, seen, scenes) = Default::default();
+        Self { chain, tables, names, changes, runs, offers, seen, scenes }
     }
 
     /// `seen` is what the tables hold after the step.

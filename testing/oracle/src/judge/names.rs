@@ -71,7 +71,8 @@ impl Judge<'_> {
         let [had, has] = [&olds, &self.tables[table].bundles].map(|all| {
             BTreeSet::from_iter(all.iter().flatten().flat_map(|it| &it.trace).map(|it| it.value))
         });
-        self.tables[table].given_up.extend(had.difference(&has).filter(|_| allow_shrink));
+        let given_up = replaced.filter(|_| allow_shrink).map(|it| (it, &had - &has));
+        self.tables[table].given_up.extend(given_up);
         self.names.remove(&from);
         self.name(table, name);
         replaced.into_iter().for_each(|it| self.tables[it].replaced_by = Some(table));

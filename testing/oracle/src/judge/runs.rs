@@ -367,18 +367,19 @@ impl Judge<'_> {
         seen.is_some_and(|it| it.is_empty())
             && bundles[bundle]
                 .as_ref()
-                .is_some_and(|it| !it.rows.is_empty() && self.is_retracted(it))
+                .is_some_and(|it| !it.rows.is_empty() && self.is_retracted(it, it.first_block()))
     }
 
-    /// Whether a retraction has taken the input of each arm that has given these rows any.
-    fn is_retracted(&self, content: &Content) -> bool {
+    /// Whether a retraction that reaches back to the `first` block has taken the input of each arm that has given
+    /// these rows any.
+    fn is_retracted(&self, content: &Content, first: u32) -> bool {
         let Some(Making { function, inputs, .. }) = &content.making else {
             let read = &content.reads[0];
             let since = &self.tables[read.table].retractions[read.retractions..];
-            return since.iter().any(|from| content.rows.iter().all(|it| it.block >= *from));
+            return since.iter().any(|from| *from <= first.min(content.first_block()));
         };
-        let is_gone = |it: &Input| it.1.rows.is_empty() || self.is_retracted(&it.1);
-        inputs.iter().any(|it| self.is_retracted(&it.1))
+        let is_gone = |it: &Input| it.1.rows.is_empty() || self.is_retracted(&it.1, first);
+        inputs.iter().any(|it| self.is_retracted(&it.1, first))
             && (!matches!(function.shape, Shape::Union | Shape::Patch)
                 || inputs.iter().all(is_gone))
     }

@@ -214,7 +214,11 @@ impl Game<'_> {
             // What a table reads whole may have changed since it got its own blocks. That waits for the rerun.
             let is_untouched = |it| before[&it][bundle] == self.tables[&it][bundle];
             let each = TARGETS.map(|table| {
-                let mut way_down = TARGETS.into_iter().filter(|it| (table..=name).contains(it));
+                let is_between = |it: &Name| {
+                    let mut models = scene.models.iter();
+                    models.any(|own| own.is_made_from(name, *it) && own.is_made_from(*it, table))
+                };
+                let mut way_down = TARGETS.into_iter().filter(is_between);
                 let count = if way_down.any(is_untouched) { usize::MAX } else { 1 };
                 scene.versions.iter().rev().take(count).map(move |it| (table, it))
             });

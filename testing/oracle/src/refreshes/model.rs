@@ -345,6 +345,17 @@ impl Model {
         rows
     }
 
+    /// Whether a table is `source`, or any of its bundles is made from that, through any tables.
+    pub fn is_made_from(&self, name: Name, source: Name) -> bool {
+        let (mut found, mut unseen) = (BTreeSet::from([name]), vec![name]);
+        while let Some(next) = unseen.pop() {
+            let recipes = (0..BUNDLES).flat_map(|bundle| self.recipe(next, bundle));
+            let sources = recipes.flat_map(|(_, it)| it.function.sources.iter().copied());
+            unseen.extend(sources.filter(|it| found.insert(*it)));
+        }
+        found.contains(&source)
+    }
+
     /// Whether whole runs have given it its functions, and those read nothing whole.
     pub fn is_by_bundle(&self, name: Name) -> bool {
         let is_plain = |it: &(&Run, &Recipe, Option<Bundles>)| {
