@@ -119,6 +119,13 @@ fn a_rerun_that_has_ceded_a_bundle_gets_it_though_an_older_run_has_written_it_si
 }
 
 #[test]
+fn a_run_is_conflicted_where_its_table_has_blocks_that_were_appended_since() {
+    for seed in [1015, 2184, 2312, 2615, 2756, 2908] {
+        assert_eq!(simulate(&Scenario::with_appends(seed)).violation, None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_refresh_that_commits_over_any_rows_is_caught() {
     let mut broken = broken(|scenario| {
         *scenario = Scenario::with_refreshes(scenario.seed);

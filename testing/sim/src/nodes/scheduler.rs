@@ -6,8 +6,8 @@ use rebundle_model::api::runs::RunStatus;
 use rebundle_model::catalog_link::Reply;
 use rebundle_model::state::Ticket;
 use rebundle_model::table::TableVersion;
-use rebundle_model::worker_link::ToWorker;
-use rebundle_model::{RunId, TableId};
+use rebundle_model::worker_link::{ToScheduler, ToWorker};
+use rebundle_model::{JobId, RunId, TableId};
 use rebundle_scheduler_core::{
     Action, CallId, Described, Event, LinkId, Lookup, ReadId, Scheduler, stored,
 };
@@ -19,7 +19,7 @@ use crate::env::network::{Link, Message};
 use crate::env::state::scan;
 use crate::env::{Env, Pid, Role};
 use crate::nodes;
-use crate::oracle::{Heard, Promise, Verdict, ensure};
+use crate::oracle::{Heard, Oracle, Promise, Verdict, ensure};
 use crate::refreshes::RefreshEvent;
 use crate::scenario::Deed;
 
@@ -46,6 +46,8 @@ pub struct Server {
     inspections: Option<Link>,
     durable: Ticket,
     heard: Heard,
+    /// When it last took a worker's word that a job's files are there, in true time.
+    vouched: BTreeMap<JobId, u64>,
 }
 
 const INTACT: &str = "the records are intact";
@@ -69,7 +71,7 @@ impl Server {
             env.post(1, pid, nodes::Input::Dial);
         }
         let heard = Heard::recovered(&env.oracle, &env.scheduler_state.records);
-        let (calls, turns, durable) = Default::default();
+        let (calls, turns, durable, vouched) = Default::default();
         let mut server = Self {
             pid,
             core,
@@ -80,6 +82,7 @@ impl Server {
             inspections: None,
             durable,
             heard,
+            vouched,
         };
         for (id, refresh) in env.refreshes.clone() {
             if !refresh.awaited().is_empty() {
@@ -173,6 +176,12 @@ impl Server {
 
     fn step(&mut self, env: &mut Env) -> Verdict {
         let is_news = self.inbox.iter().any(|it| matches!(it, Event::FromCatalog(_)));
+        for event in &self.inbox {
+            if let Event::FromWorker { message: ToScheduler::LookedUp(found), .. } = event {
+                let seen = found.iter().filter(|(_, is_seen)| *is_seen);
+                self.vouched.extend(seen.map(|(job, _)| (job.clone(), env.now)));
+            }
+        }
         let events = self.inbox.drain(..).chain([Event::Tick]);
         let now = env.clock(self.pid);
         let step = || self.core.catching(|core| core.step_all(now, events));
@@ -223,6 +232,7 @@ impl Server {
                 }
             }
             Action::ToCatalog(request) => {
+                Oracle::check_vouched(&request, |job| Some(env.now - self.vouched.get(job)?))?;
                 env.oracle.requested(&request, env.scheduler_state.seen_by(self.pid))?;
                 if !holds_term {
                     env.hit(Seen::DeposedSchedulerSent);

@@ -110,6 +110,18 @@ impl Oracle {
             || self.may_be_refused_the_rest(id)
     }
 
+    /// Whether another run's scan has had any of this one's input.
+    fn could_ride(&self, id: &RunId) -> bool {
+        let scanned = |run: &Run| Some(run.function.and(run.sources().first())?.id);
+        let Some(run) = self.runs.get(id).filter(|it| scanned(it).is_some()) else { return false };
+        let carries = |(other, its): (&RunId, &Run)| {
+            other != id
+                && scanned(its) == scanned(run)
+                && its.open.bundles.intersects(&run.open.bundles)
+        };
+        self.limits.share_scans && self.runs.iter().any(carries)
+    }
+
     /// The limits of admission hold.
     pub fn listed(&self, runs: &[RunStatus]) -> Verdict {
         let limits = &self.limits;
@@ -121,11 +133,14 @@ impl Oracle {
                 && self.told[&run.run].cancels == 0
                 && !self.cannot_finish(&run.run)
         };
+        let cannot_ride = |it: &&&RunStatus| !self.could_ride(&it.run);
         let users = unfinished.iter().map(|run| &run.user).sorted().dedup_with_count();
         ensure!(
             unfinished.len() <= limits.max_active + limits.max_queued
                 && unfinished.iter().filter(is_working).count()
                     <= limits.max_active + limits.max_riders
+                && unfinished.iter().filter(is_working).filter(cannot_ride).count()
+                    <= limits.max_active
                 && users.map(|(runs, _)| runs).all(|runs| runs <= limits.max_per_user),
             Promise::P5,
             "a limit of admission is passed by {unfinished:?}"

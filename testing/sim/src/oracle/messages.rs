@@ -15,6 +15,9 @@ use super::{Oracle, Promise, Verdict, ensure};
 use crate::coverage::Seen;
 use crate::env::state::Records;
 
+/// Only a file that is lost this shortly before its commit leaves may be swapped in.
+const OLDEST_WORD_MS: u64 = 5000;
+
 impl Oracle {
     /// `durable` is the scheduler's stored state, or None if it is deposed: then it may lease what
     /// its successor has finished.
@@ -110,6 +113,21 @@ impl Oracle {
                 Call::CloseOthers { .. } => Ok(()),
             }),
         }
+    }
+
+    /// The catalog takes a worker's word for a file, so that must be recent. `ages` has how long ago the
+    /// scheduler last heard that each job's files were there, in milliseconds.
+    pub fn check_vouched(request: &Request, ages: impl Fn(&JobId) -> Option<u64>) -> Verdict {
+        let RequestBody::Jobs { commits, seen, .. } = &request.body else { return Ok(()) };
+        for Commit { job, .. } in seen.iter().map(|at| &commits[*at]) {
+            let age = ages(job);
+            ensure!(
+                age.is_some_and(|it| it <= OLDEST_WORD_MS),
+                Promise::Rule4,
+                "{job} is sent as seen, on a word that is {age:?} ms old"
+            );
+        }
+        Ok(())
     }
 
     fn committing(&mut self, Commit { job, manifest }: &Commit, durable: &Records) -> Verdict {

@@ -143,11 +143,23 @@ impl Oracle {
         cedes
     }
 
-    /// Whether the job's bundle has blocks that were appended after its run had pinned its source.
+    /// Whether the job's bundle had blocks that its input lacks, at some moment of the last write.
     pub(super) fn is_behind_an_append(&self, id: &JobId) -> bool {
-        let run = &self.runs[&id.run];
-        let mut writers = self.history(run.opened.table, id.bundle).iter();
-        writers.any(|it| self.runs[&it.by.run].source().version > run.source().version)
+        let table = &self.tables[&self.runs[&id.run].opened.table];
+        let latest_first = self.history(table.id, id.bundle).iter().rev();
+        let holders = latest_first.take_while_inclusive(|it| it.version == table.version);
+        let Some(own) = self.end_of_input(id) else { return false };
+        holders.flat_map(|it| &it.content).any(|it| self.end_of_input(it) > Some(own))
+    }
+
+    /// Where the imported blocks behind a job end in its bundle, through any tables. None for an undo.
+    fn end_of_input(&self, job: &JobId) -> Option<u64> {
+        let (run, bundle) = (&self.runs[&job.run], job.bundle);
+        let read = run.function.map(|_| run.source())?;
+        if !self.is_imported(read) {
+            return self.end_of_input(self.content_at(read.id, bundle, read.version)?);
+        }
+        self.input(read, bundle).iter().map(|it| it.blocks.end.min(bundle.blocks().end)).max()
     }
 
     /// Whether a refresh has made the job's bundle from later input.

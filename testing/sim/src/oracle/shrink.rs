@@ -4,6 +4,7 @@
 //! Other runs change the range meanwhile, so a verdict must be true of some moment since the open.
 //! Whatever they do, the run makes over a tenth of the rows that its swaps really replace.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
@@ -27,6 +28,12 @@ pub(super) struct Stake {
     peak: u64,
     /// An older run has put rows in its range since it opened.
     is_outgrown: bool,
+}
+
+impl Stake {
+    fn note_peak(&mut self, at_stake: u64) {
+        self.peak = self.peak.max(self.replaced + at_stake);
+    }
 }
 
 impl Run {
@@ -56,10 +63,10 @@ impl Oracle {
         let unsettled = self.runs.iter().filter(|(_, run)| Self::is_guarded(run) && !run.is_closed);
         let stakes = unsettled.map(|(id, run)| (id.clone(), self.rows_at_stake(run)));
         for (id, rows) in stakes.collect_vec() {
-            if let Some(Stake { seen, peak, replaced, .. }) = self.stakes.get_mut(&id) {
-                *peak = (*peak).max(*replaced + rows);
+            if let Some(stake) = self.stakes.get_mut(&id) {
+                stake.note_peak(rows);
                 if !self.released.contains(&id) {
-                    *seen = rows.min(*seen.start())..=rows.max(*seen.end());
+                    stake.seen = rows.min(*stake.seen.start())..=rows.max(*stake.seen.end());
                 }
             } else {
                 let (seen, makes) = (rows..=rows, self.rows_that_could_land(&self.runs[&id]));
@@ -76,14 +83,12 @@ impl Oracle {
         }
     }
 
-    /// After each swap, since the next one of the same write may take its rows away again.
-    pub(super) fn note_peak_stakes(&mut self) {
-        let open = self.stakes.keys().filter(|id| !self.runs[*id].is_closed);
-        for (id, rows) in
-            open.map(|id| (id.clone(), self.rows_at_stake(&self.runs[id]))).collect_vec()
-        {
-            let stake = self.stakes.get_mut(&id).expect("it was just listed");
-            stake.peak = stake.peak.max(stake.replaced + rows);
+    /// After each swap, since the next one of the same write may take its rows away again. The write does not show
+    /// the true order of its swaps, so this is only for the `judged` runs, which have an outcome in it.
+    pub(super) fn note_peak_stakes(&mut self, judged: &BTreeSet<RunId>) {
+        for id in judged {
+            let rows = self.rows_at_stake(&self.runs[id]);
+            self.stakes.get_mut(id).into_iter().for_each(|it| it.note_peak(rows));
         }
     }
 

@@ -30,6 +30,8 @@ struct Write {
     tables: Vec<Table>,
     jobs: Vec<(JobId, Job)>,
     partitions: BTreeMap<(TableId, BundleId), Held>,
+    /// The partitions that its pages had before, and so must still have.
+    due: BTreeSet<(TableId, BundleId)>,
 }
 
 fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
@@ -72,7 +74,7 @@ impl Oracle {
         // first, since it swaps only what its plan saw.
         let place = |run: &Run| (run.open.remaking().is_none(), run.opened.seq);
         write.jobs.sort_by_key(|(id, _)| self.runs.get(&id.run).map(place));
-        let mut touched: BTreeSet<_> = write.partitions.keys().copied().collect();
+        let mut touched: BTreeSet<_> = write.partitions.keys().chain(&write.due).copied().collect();
         let settled = write.jobs.iter().filter(|(id, job)| {
             // An undo yields a bundle that a newer run has written, which settles it too.
             self.runs.get(&id.run).is_some_and(|run| run.function.is_none())
@@ -81,6 +83,8 @@ impl Oracle {
         let newly: BTreeSet<_> = settled.map(|(id, _)| id.run.clone()).collect();
         let newly = &newly - &self.in_force;
         self.in_force.extend(newly.iter().cloned());
+        let judged = write.jobs.iter().map(|(id, _)| &id.run);
+        let judged = judged.filter(|it| self.stakes.contains_key(*it)).cloned().collect();
         // An undo that failed may have been decided before any other job of this write.
         let mut explained = BTreeSet::new();
         for (id, job) in &write.jobs {
@@ -112,7 +116,7 @@ impl Oracle {
                 let fit = views.iter().position(|it| !is_undo || self.in_view(it.clone(), fits));
                 let view = views.swap_remove(fit.unwrap_or(0));
                 touched.insert(self.in_view(view, |it| it.note_swap(id, rows, &before, bucket))?);
-                self.note_peak_stakes();
+                self.note_peak_stakes(&judged);
             }
         }
         self.note_rows_at_stake();
@@ -170,6 +174,9 @@ impl Oracle {
         for (table, [start, end]) in partitions {
             let held = read::held(all, table, start..end).expect("its pages are whole");
             write.partitions.extend(held.into_iter().map(|it| ((table, it.job.bundle), it)));
+            if !self.purged.contains(&table) {
+                write.due.extend(self.swaps.range((table, start)..(table, end)).map(|it| *it.0));
+            }
         }
         let mut stored = BTreeMap::new();
         for (run, [start, end]) in jobs {
@@ -331,10 +338,9 @@ impl Oracle {
             (Outcome::Superseded { .. }, _) if self.gives_way(id) || self.cedes(id) => {}
             (Outcome::Superseded { .. }, _) => self.check_superseded(id)?,
             (Outcome::Conflicted { .. }, _)
-                if self.may_be_outgrown(id) || self.is_behind_a_refresh(id) => {}
-            (Outcome::Conflicted { reason }, _)
-                if reason.starts_with("the input lacks blocks") && self.is_behind_an_append(id) => {
-            }
+                if self.may_be_outgrown(id)
+                    || self.is_behind_a_refresh(id)
+                    || self.is_behind_an_append(id) => {}
             (Outcome::Conflicted { .. }, _) => self.check_conflicted(id)?,
             (Outcome::Failed { .. }, Manifest::Files(files) | Manifest::Digested { files, .. }) => {
                 ensure!(
