@@ -19,17 +19,33 @@ INPUTS = {
     table: [source] + {"priced": ["tokens"], "shares": ["counts"]}.get(table, [])
     for table, source in SOURCE.items()
 }
-# What the docs let stop a sound command while others are at work.
-UNFIT_SOURCE = r"half rewritten|is still rewriting|other forks?|another fork|different forks|earlier fork|two forks|ends at|lacks blocks"
+# What the docs let stop a sound command while others are at work. The words only say which cause the
+# record must have: one of those that `PipelineCheck.causes_beside` finds.
 EXCUSES = {
-    "run refused": UNFIT_SOURCE + r"|cancelled before it was accepted|retracted",
-    "run failed": r"a refresh has made these rows|has been retracted|lack this run's change",
-    "rollback refused": r"expired|is still rewriting|was replaced|are due|nothing to|committed no",
-    "rollback failed": r"are due here",
-    "blocked": r"is blocked|half rewritten|is unknown: run",
-    "refresh refused": r"$^",
-    "import refused": r"$^",
-    "publish refused": r"not finished writing|lacks blocks|may lack rows|changed in the meantime|were retracted",
+    "run refused": {
+        "a reorg": r"other forks?|another fork|different forks|earlier fork|two forks|retracted",
+        "an import": r"ends at|lacks blocks",
+        "a writer": r"half rewritten|is still rewriting|ends at|lacks blocks",
+        "a cancel": r"cancelled before it was accepted",
+    },
+    "run failed": {
+        "a refresh": r"a refresh has made these rows",
+        "a reorg": r"has been retracted",
+        "a writer": r"lack this run's change",
+    },
+    "rollback refused": {
+        "a writer": r"is still rewriting|are due",
+        "an earlier change": r"expired|was replaced|nothing to|committed no",
+    },
+    "rollback failed": {"a writer": r"are due here"},
+    "blocked": {"a stopped run": r"is blocked|half rewritten|is unknown: run"},
+    "refresh refused": {},
+    "import refused": {},
+    "publish refused": {
+        "a writer": r"not finished writing|changed in the meantime",
+        "an import": r"lacks blocks|may lack rows",
+        "a reorg": r"were retracted",
+    },
 }
 LAGS = re.compile(
     r"(?:(on an earlier fork than|may have moved to)|has fewer rows of) .*?blocks (\d+):"
@@ -57,6 +73,11 @@ def causes_of(status: Entry) -> list[str]:
 
 def above(table: str) -> set[str]:
     return {table}.union(*map(above, INPUTS.get(table, [])))
+
+
+def reaches(call: Entry, table: str) -> bool:
+    """Whether it is a refresh that may write that table."""
+    return call["op"] == "refresh" and any(table in above(it) for it in call["tables"] or SOURCE)
 
 
 class PipelineCheck(Check):
@@ -214,9 +235,43 @@ class PipelineCheck(Check):
                 ):
                     self.fault("P4", f"{at} went back to stage {view['stage']}")
 
-    def excuse(self, kind: str, text: str, what: str) -> None:
+    def causes_beside(self, call: Entry, until: float) -> set[str]:
+        """What the record has that may have been in the way of a run or refresh, from its start until then."""
+        space, t0 = call["space"], call["t0"]
+        named = [call["table"]] if call["op"] == "submit" else call["tables"] or SOURCE
+        tables = set().union(*map(above, named))
+        fresh = min((self.fresh_since(space, it, t0) for it in tables if it in SOURCE), default=t0)
+        versions = [
+            it
+            for it in self.ops["version"]
+            if it["space"] == space
+            and it["table"] in tables
+            and fresh < it["t1"]
+            and it["t0"] < until
+        ]
+        others = [
+            it
+            for it in self.spec.values()
+            if it is not call and it.get("space") == space and it["t0"] < until
+        ]
+        changes = [it for it in others if it["op"] == "submit" and it["table"] in tables]
+        refreshes = [it for it in others if any(reaches(it, table) for table in tables)]
+        orders = [it for it in self.calls[call["run"]] if it["t0"] < until]
+        found = {
+            "an import": versions,
+            "a reorg": [it for it in versions if it.get("is_reorg")],
+            "a writer": [it for it in changes + refreshes if it["done"] > t0],
+            "a stopped run": [it for it in changes if it["done"] > t0],
+            "a refresh": [it for it in refreshes if it["done"] > t0],
+            "an earlier change": changes,
+            "a cancel": [it for it in orders if it.get("how") == "cancel"],
+        }
+        return {cause for cause, entries in found.items() if entries}
+
+    def excuse(self, kind: str, text: str, what: str, causes: set[str]) -> None:
         self.counts[kind] += 1
-        if not re.search(EXCUSES[kind], " ".join(text.split())):
+        words = [it for cause, it in EXCUSES[kind].items() if cause in causes]
+        if not any(re.search(it, " ".join(text.split())) for it in words):
             self.fault(f"A11 ({kind})", f"{what}: {text[-500:]}")
 
     def exits(self) -> None:
@@ -241,11 +296,11 @@ class PipelineCheck(Check):
                 self.counts["runs refused for a refresh's gap"] += 1
             elif spec["op"] == "submit" and self.was_overtaken(tries[-1]):
                 self.counts["runs that a publish overtook"] += 1
+            elif tries[-1]["code"] == 2 and spec["op"] in ("submit", "refresh"):
+                beside = self.causes_beside(spec, tries[-1]["t1"])
+                self.excuse(f"{noun} refused", tries[-1]["err"], what, beside)
             elif tries[-1]["code"] == 2:
-                self.excuse(f"{noun} refused", tries[-1]["err"], what) if spec["op"] in (
-                    "submit",
-                    "refresh",
-                ) else self.fault("A11", f"{what}: {tries[-1]['err']}")
+                self.fault("A11", f"{what}: {tries[-1]['err']}")
             for it in self.calls[run]:
                 state = (it["out"] or {}).get("state")
                 if it["code"] is None:
@@ -275,12 +330,15 @@ class PipelineCheck(Check):
                 elif self.may_be_orphaned(spec, cause):
                     self.counts["failures for a reorg that a refresh had taken"] += 1
                 elif spec.get("flawed") is None or not re.search("check|unique|key", cause):
-                    self.excuse(f"{noun} failed", f"{cause} {detail}", what)
+                    shown = min(it["t1"] for it in self.seen[run] if cause in causes_of(it))
+                    beside = self.causes_beside(spec, shown)
+                    self.excuse(f"{noun} failed", f"{cause} {detail}", what, beside)
             failures = [it for it in self.seen[run] if it["state"] == "failed"]
             for view in failures[-1:] if spec["op"] == "refresh" else []:
                 for why in [view["error"], *(it["blocked_by"] for it in view["tables"])]:
                     if why:
-                        self.excuse("blocked", why["message"], what)
+                        beside = self.causes_beside(spec, failures[0]["t1"])
+                        self.excuse("blocked", why["message"], what, beside)
                     if (stopped := why and STOPPED.search(why["message"])) and self.done_at(
                         stopped[1]
                     ) < spec["t0"]:
@@ -299,7 +357,14 @@ class PipelineCheck(Check):
             if it["code"] not in (0, 3, 4) and not (
                 it["op"] == "publish" and ("there is no table" in it["err"] or self.may_lag(it))
             ):
-                self.excuse(f"{it['op']} refused", it["err"], f"{it['args']} at {it['t0']}")
+                is_publish = it["op"] == "publish"
+                beside = self.causes_beside(self.staged(it), it["t1"]) if is_publish else set()
+                self.excuse(f"{it['op']} refused", it["err"], f"{it['args']} at {it['t0']}", beside)
+
+    def staged(self, publish: Entry) -> Entry:
+        """The run that wrote its table."""
+        space, name = publish["space"], publish["args"][1]
+        return next(it for it in self.spec.values() if f"{space}.{it.get('into')}" == name)
 
     def fresh_since(self, space: str, table: str, at: float) -> float:
         """When the last refresh began that had made a table fresh by then, or 0."""
@@ -349,7 +414,8 @@ class PipelineCheck(Check):
         until = min(it["t1"] for it in self.seen[run["run"]] if cause in causes_of(it))
         return any(
             has_forked(version, int(found[1]))
-            and (it["op"], it.get("space")) == ("refresh", run["space"])
+            and it.get("space") == run["space"]
+            and reaches(it, run["table"])
             and it["t0"] < until
             and it["done"] > max(run["t0"], version["t0"])
             for version in self.missed(run, until)
@@ -358,10 +424,7 @@ class PipelineCheck(Check):
 
     def may_lag(self, publish: Entry) -> bool:
         """Whether it was refused for the blocks of a reorg or an append that its table's input may have missed."""
-        found, space = LAGS.search(publish["err"]), publish["space"]
-        run = next(
-            it for it in self.spec.values() if f"{space}.{it.get('into')}" == publish["args"][1]
-        )
+        found, run = LAGS.search(publish["err"]), self.staged(publish)
         return found is not None and any(
             has_forked(it, int(found[2])) if found[1] else int(found[2]) < it["end"]
             for it in self.missed(run, publish["t1"])

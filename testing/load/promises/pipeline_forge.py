@@ -1,5 +1,6 @@
 """Shows that pipeline_check.py can fail: each forgery of a record must add a finding under the promise that it breaks."""
 
+import functools
 from collections.abc import Iterator
 from typing import Any
 
@@ -96,6 +97,17 @@ def forgeries() -> Iterator[Forgery]:
         cause = "this run's input was made before blocks 1000:2000 were retracted"
         c.final[done(c)["run"]]["errors"] = [{"failure": {"cause": cause, "detail": None}}]
 
+    def causeless(c: PipelineCheck, error: str, cause: str) -> None:
+        """Gives a refusal with the words of an excuse to a run that had no such cause."""
+        run = first(
+            c.spec.values(),
+            lambda it: it["op"] == "submit" and cause not in c.causes_beside(it, it["t1"]),
+        )
+        fields = {it: run[it] for it in ("op", "t0", "t1", "space", "table", "kind", "args")}
+        # The run itself would count as a writer.
+        fields["t1"] = run["t0"]
+        c.record.append({**fields, "run": "r0000", "code": 2, "out": None, "err": error})
+
     yield "P1", "a doubled row", lambda c: add(last(c, "plain")[3], 2)
     yield "P1", "a lost bundle", lambda c: last(c, "priced").pop(5)
     yield "P1", "two runs in a bundle", lambda c: last(c, "plain").append([0, "other", 1, 1, 1, 0])
@@ -146,6 +158,9 @@ def forgeries() -> Iterator[Forgery]:
     yield "A11", "a publish is refused for a fork that never was", needless_refusal
     yield "A11", "a run is refused for the gap of no refresh", needless_gap
     yield "A11", "a run fails for a reorg that never was", needless_failure
+    for error, cause in [("blocks were retracted", "a reorg"), ("is still rewriting", "a writer")]:
+        forgery = functools.partial(causeless, error=error, cause=cause)
+        yield "A11", f"a run is refused for {cause} that never was", forgery
     yield "A11", "a command hangs", lambda c: done(c).update(code=None)
     yield (
         "L12",
