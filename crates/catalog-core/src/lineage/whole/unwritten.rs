@@ -98,6 +98,8 @@ struct Gap {
     table: TableName,
     run: RunId,
     is_refresh: bool,
+    /// The run is neither done nor closed.
+    can_resume: bool,
     /// Rows of the table's other bundles may have moved to them, or from them.
     has_moved_rows: bool,
 }
@@ -111,14 +113,15 @@ impl Gap {
     }
 
     fn way_on(&self, name: &TableName) -> String {
-        let Self { table, run, is_refresh, .. } = self;
+        let Self { table, run, is_refresh, can_resume, .. } = self;
         let refresh = format!("`rebundle refresh {name}`");
         let then = if table == name { String::new() } else { format!(", and then {refresh}") };
-        match is_refresh {
-            true => format!("finish it with {refresh}"),
-            false => {
+        match (is_refresh, can_resume) {
+            (true, _) => format!("finish it with {refresh}"),
+            (false, true) => {
                 format!("finish it with `rebundle resume {run}`, or a new run of `{table}`{then}")
             }
+            (false, false) => format!("finish it with a new run of `{table}`{then}"),
         }
     }
 }
@@ -147,6 +150,7 @@ fn gaps(rows: &Rows, seen: &mut BTreeMap<TableId, Gaps>) -> Result<Gaps> {
             table: table.name.clone(),
             run: id.clone(),
             is_refresh,
+            can_resume: !progress.closed && progress.settled < run.bundles.len(),
             has_moved_rows,
         };
         let older = &in_order[..seqs.partition_point(|it| *it < run.opened.seq)];

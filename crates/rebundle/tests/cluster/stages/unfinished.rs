@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use rebundle_testkit::write_parquet;
+use rebundle_testkit::{eventually, write_parquet};
 
 use super::*;
 
@@ -97,6 +97,23 @@ fn a_table_whose_run_failed_at_either_end_is_not_read_whole() {
         run(&cluster, COUNT, "--into total").exits(0);
         assert_eq!(sorted(&cluster, "select * from total"), ["20"]);
     }
+}
+
+#[test]
+fn a_closed_run_is_not_offered_for_a_resume_to_fill_its_gap() {
+    let cluster = with_numbers("", 3);
+    run(&cluster, "select * from numbers", "--into t --id first --check 'n <> 29'").exits(1);
+    let read = || run(&cluster, COUNT, "--into total");
+    read().exits(2).says("`rebundle resume first`");
+    cluster.ok("close first");
+    eventually("the catalog has closed it", || {
+        let refusal = read();
+        let said = &refusal.exits(2).says("a new run of `t`").stderr;
+        (!said.contains("resume")).then_some(()).ok_or(said.clone())
+    });
+    run(&cluster, "select * from numbers", "--into t --drop-checks").exits(0);
+    read().exits(0);
+    assert_eq!(sorted(&cluster, "select * from total"), ["30"]);
 }
 
 #[test]
