@@ -33,6 +33,24 @@ fn once_the_pruning_is_undone_an_update_still_rests_on_the_rows_that_it_read() {
     }
 }
 
+/// Nothing tells this update from one that is the fix. All blocks should have `PLUS + 11`, or the refresh should ask.
+#[test]
+fn known_issue_an_unrelated_update_keeps_a_fix_from_thawed_bundles() {
+    let cluster = logs("", &[0..1000, 1000..2000]);
+    run(&cluster, "t", COPY, "").exits(0);
+    cluster.ok("declare logs --keep-from 1000");
+    let fix_and_update = || {
+        run(&cluster, "t", FIX, "").exits(0);
+        run(&cluster, "t", "select block_number, n + 10 as n from t", "").exits(0);
+    };
+    fix_and_update();
+    cluster.ok("restore logs");
+    cluster.ok("refresh t");
+    assert_rows(&cluster, "t", &[(0..1000, PLUS + 10), (1000..2000, PLUS + 11)]);
+    fix_and_update();
+    assert_rows(&cluster, "t", &[(0..2000, PLUS + 11)]);
+}
+
 /// Two more days come with the first function, and all but the last are pruned.
 fn go_on_and_prune(cluster: &Cluster) {
     grow(cluster, "logs", 1000..2000, PLUS);
