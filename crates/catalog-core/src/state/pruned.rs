@@ -15,7 +15,7 @@ pub struct Pruned {
     pub(crate) blocks: BlockSet,
     /// A table has the import's last rows of a bundle if it has read this mark.
     pub(crate) marks: Marks,
-    /// It has nothing of the blocks before this one, which format 8 pruned.
+    /// Before this one, format 8 has pruned. It has no `blocks` there, and only the `marks` that were still retained.
     #[serde(default)]
     pub(crate) recorded_from: u64,
 }

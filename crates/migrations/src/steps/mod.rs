@@ -17,6 +17,7 @@ mod patches;
 mod paths;
 mod per_bundle;
 mod provenance;
+mod prunings;
 mod replacements;
 mod replayed_arms;
 mod same_rows;
@@ -81,4 +82,5 @@ pub const MIGRATIONS: &[Migration] = &[
     Migration::new("retired-stages", "table/", staged_successors::of_retained),
     Migration::new("purged-stages", "successor/", staged_successors::of_purged),
     Migration::new("padded-digits", "run/", padded_digits::of_run),
+    Migration::new("pruned-marks", "table/", prunings::last_marks),
 ];

@@ -265,9 +265,8 @@ impl<'a> Assessor<'a> {
             ends.kept_until = kept_until;
             gone
         };
-        let runs = recipe.iter().filter_map(|it| node.history.recipe(*it).pruned_until);
         let (blocks, asked_from) =
-            (ends.pruned().intersection(&bundles.into()), runs.max().unwrap_or(0));
+            (ends.pruned().intersection(&bundles.into()), node.asked_from(recipe));
         let skips_gaps = node.skips_gaps(recipe);
         let unwritable = Unwritable { blocks, asked_from, skips_gaps, sources: &bundled };
         found.unmade = found.unmade.union(&unwritable.unmade(records, node)?);

@@ -3,7 +3,9 @@
 //! They block their table. A pruning that would leave any is refused, so they come only of what happens later.
 
 use itertools::Itertools;
-use rebundle_model::{BlockRange, BlockSet, BundleSet, Problem, RunId, TableName, list_ranges};
+use rebundle_model::{
+    BlockRange, BlockSet, BundleSet, Problem, RunId, RunSeq, TableName, list_ranges,
+};
 
 use super::assess::{Assessor, Growth};
 use super::graph::Node;
@@ -33,7 +35,10 @@ enum Reason {
     Unmade,
     /// That run claims them, and they have older functions' rows.
     Unfixed(RunId),
-    Outdated,
+    /// A pruning that let that pass in production `may_stand` on its user's word.
+    Outdated {
+        may_stand: bool,
+    },
     Retracted,
     Moved,
 }
@@ -52,7 +57,7 @@ impl Stranded {
             Reason::Unfixed(run) => {
                 format!("`{table}` lacks the function of run `{run}` in blocks {blocks}")
             }
-            Reason::Outdated => {
+            Reason::Outdated { .. } => {
                 format!("`{table}` has rows of an earlier `{}` in blocks {blocks}", self.import)
             }
             Reason::Retracted => format!("`{table}` has retracted rows in blocks {blocks}"),
@@ -68,7 +73,10 @@ impl Stranded {
                 "To keep those rows as they are, run the table's function again. If that run was \
                  an update, run it on those `--blocks`"
             }
-            Reason::Outdated | Reason::Retracted | Reason::Moved => {
+            Reason::Outdated { may_stand: true } => {
+                "To keep those rows as they are, run the table's function again"
+            }
+            Reason::Outdated { may_stand: false } | Reason::Retracted | Reason::Moved => {
                 "Or write a new table, which has only the later blocks"
             }
         };
@@ -118,6 +126,23 @@ impl Unwritable<'_> {
     }
 }
 
+impl Node {
+    /// The blocks before this one had been pruned when the functions of a `recipe` were run.
+    pub(super) fn asked_from(&self, recipe: &[RunSeq]) -> u64 {
+        recipe.iter().filter_map(|it| self.history.recipe(*it).pruned_until).max().unwrap_or(0)
+    }
+
+    /// The bundles that the runs which claim them have said they leave as they are.
+    fn spared(&self) -> BundleSet {
+        let each = self.recipes.bundles.iter();
+        united(
+            each.map(|(runs, its)| {
+                its.intersection(&blocks_before(self.asked_from(runs)).bundles())
+            }),
+        )
+    }
+}
+
 impl Assessor<'_> {
     /// Among the bundles that a table has `kept` from pruned blocks, and those that are `unmade` there.
     pub(super) fn stranded(
@@ -137,15 +162,21 @@ impl Assessor<'_> {
         let (whole, read): (Vec<_>, Vec<_>) =
             stale::direct(node.table.id, applied).into_iter().partition(|it| it.is_whole);
         for &(from, import) in &imports {
-            let last = Pruned::load(records, import.id)?.marks.map();
-            let recorded = marks::bundles_of(&last).intersection(&blocks_before(from).bundles());
+            let record = Pruned::load(records, import.id)?;
+            let (last, unchecked) =
+                (record.marks.map(), blocks_before(record.recorded_from.min(from)).bundles());
+            let recorded = marks::bundles_of(&last)
+                .intersection(&blocks_before(from).bundles())
+                .difference(&node.spared().intersection(&unchecked));
             let own = read.iter().filter(|it| node.source(&it.input) == Some(import));
             let outdated = own.map(|it| {
                 let own =
                     it.within(&recorded.intersection(&BundleSet::covering([it.input.read()])));
                 if it.input.id == import.id { own.changed(&last) } else { own.bundles }
             });
-            if let Some(found) = stranded(&import.name, united(outdated), Reason::Outdated) {
+            let outdated = united(outdated);
+            let may_stand = outdated.difference(&unchecked).is_empty();
+            if let Some(found) = stranded(&import.name, outdated, Reason::Outdated { may_stand }) {
                 return Ok(Some(found));
             }
         }
