@@ -3,9 +3,10 @@
 //! The `iceberg` crate's builder is made for commits: it stamps its own time and can only add the
 //! next snapshot. This document is derived whole instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use iceberg::spec::{PartitionSpec, Schema, SnapshotReference, SnapshotRetention, SortOrder};
+use itertools::Itertools;
 use rebundle_catalog_core::records::{Table, TableEras};
 use rebundle_model::TableId;
 use rebundle_model::table::TableVersion;
@@ -63,11 +64,17 @@ pub struct Snapshot {
     pub summary: BTreeMap<String, String>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-struct LogEntry {
+pub struct LogEntry {
     snapshot_id: i64,
     timestamp_ms: u64,
+}
+
+impl Snapshot {
+    pub fn log_entry(&self) -> LogEntry {
+        LogEntry { snapshot_id: self.snapshot_id, timestamp_ms: self.timestamp_ms }
+    }
 }
 
 /// Names a table's snapshots.
@@ -111,8 +118,6 @@ impl Document {
         // It comes last, so that it wins over a run named `main`.
         let main =
             current.map(|it| ("main".into(), SnapshotReference::new(it.snapshot_id, branch)));
-        let entry =
-            |it: &Snapshot| LogEntry { snapshot_id: it.snapshot_id, timestamp_ms: it.timestamp_ms };
         Self {
             format_version: 2,
             table_uuid: table.id,
@@ -135,10 +140,29 @@ impl Document {
                 ("read.parquet.vectorization.enabled".into(), "false".into()),
             ]),
             current_snapshot_id: current.map(|it| it.snapshot_id),
-            snapshot_log: snapshots.iter().map(entry).collect(),
+            snapshot_log: snapshots.iter().map(Snapshot::log_entry).collect(),
             refs: tags.chain(main).collect(),
             snapshots,
         }
+    }
+
+    /// The entries of its log whose snapshots are no longer listed.
+    pub fn gaps(&self) -> Vec<LogEntry> {
+        let listed = BTreeSet::from_iter(self.snapshots.iter().map(|it| it.snapshot_id));
+        self.snapshot_log.iter().filter(|it| !listed.contains(&it.snapshot_id)).copied().collect()
+    }
+
+    /// Logs the first of each stretch of these `unlisted` snapshots. Travel to their time then finds
+    /// none, where it would take the rows from before them.
+    pub fn with_gaps(mut self, unlisted: Vec<LogEntry>) -> Self {
+        let gaps = unlisted.into_iter().sorted_by_key(|it| it.timestamp_ms).map(|it| (it, true));
+        let listed = self.snapshots.iter().map(|it| (it.log_entry(), false));
+        self.snapshot_log = (gaps.merge_by(listed, |a, b| a.0.timestamp_ms <= b.0.timestamp_ms))
+            .skip_while(|(_, is_gap)| *is_gap)
+            .dedup_by(|(_, is_gap), (_, is_next)| *is_gap && *is_next)
+            .map(|(entry, _)| entry)
+            .collect();
+        self
     }
 
     pub fn schema(&self) -> &Schema {

@@ -114,6 +114,7 @@ impl History {
         let (encoder, encoding) = (Arc::new(encoder), Semaphore::new(ENCODED_AT_ONCE));
         let writer = Writer { table, moment, folder, generation, encoder, encoding };
 
+        let mut gaps = previous.as_ref().map(Document::gaps).unwrap_or_default();
         let mut snapshots: BTreeMap<_, _> = (previous.into_iter().flat_map(|it| it.snapshots))
             .filter(|snapshot| table.retains(snapshot.sequence_number))
             .map(|snapshot| (snapshot.sequence_number, snapshot))
@@ -145,8 +146,8 @@ impl History {
         }
 
         let mut interim = 0;
-        let mut listed: Vec<_> = (snapshots.into_values().rev())
-            .filter(|snapshot| {
+        let (mut listed, unlisted): (Vec<_>, Vec<_>) =
+            (snapshots.into_values().rev()).partition(|snapshot| {
                 self.finished
                     .binary_search_by_key(&snapshot.sequence_number, |it| it.version)
                     .is_ok()
@@ -155,14 +156,15 @@ impl History {
                         interim += 1;
                         interim <= INTERIM_SNAPSHOTS
                     }
-            })
-            .collect();
+            });
         listed.reverse();
+        let of_runs = unlisted.iter().filter(|it| it.summary.contains_key(RUN));
+        gaps.extend(of_runs.map(Snapshot::log_entry));
         let shape = &writer.encoder.shape;
         let tags =
             self.finished.iter().map(|it| (it.run.as_str(), it.version)).chain(self.stage_tag());
         let tags = tags.map(|(name, version)| (name, self.ids.of(version)));
-        Ok(Document::new(table, shape, folder.table_location(), listed, tags))
+        Ok(Document::new(table, shape, folder.table_location(), listed, tags).with_gaps(gaps))
     }
 }
 

@@ -173,6 +173,30 @@ fn many_refreshes_leave_few_snapshots_and_a_users_run_keeps_its_tag_and_its_undo
 }
 
 #[test]
+fn travel_to_the_time_of_an_unlisted_refresh_finds_no_other_snapshot() {
+    let cluster = with_numbers("", 1);
+    let log = |metadata: &Value| metadata["snapshot-log"].as_array().unwrap().clone();
+    cluster.ok("run double.sql --into t");
+    let mut past = log(&load(&cluster, "t"));
+    for bundle in 1..40 {
+        cluster.import_numbers("numbers", [bundle]);
+        cluster.ok("refresh t");
+        past.extend(log(&load(&cluster, "t")).pop());
+    }
+    let metadata = load(&cluster, "t");
+    let (log, snapshots) = (log(&metadata), metadata["snapshots"].as_array().unwrap());
+    let snapshot = |of: &Value| snapshots.iter().find(|it| it["snapshot-id"] == of["snapshot-id"]);
+    for then in &past {
+        let is_due = |it: &&Value| it["timestamp-ms"].as_u64() <= then["timestamp-ms"].as_u64();
+        assert_eq!(log.iter().rfind(is_due).and_then(snapshot), snapshot(then));
+    }
+    // An hour may have ended meanwhile.
+    assert!(snapshots.len() < past.len() && log.len() <= snapshots.len() + 2, "{log:?}");
+    let table = json!({ "table": metadata["location"] });
+    assert_eq!(Readers::start(&cluster).numbers(table), numbers(0..40, |n| n * 2));
+}
+
+#[test]
 fn expired_snapshots_are_unlisted_and_their_metadata_is_deleted() {
     let cluster = with_numbers("--retention 1s", 2);
     cluster.import_numbers("numbers", [500]);
