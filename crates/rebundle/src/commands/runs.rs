@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use itertools::Itertools;
 use rebundle_client::{Client, Patience};
 use rebundle_model::api::runs::{
     BundleStatus, Cancelled, Counts, ListQuery, RunState, RunStatus, StatusQuery,
@@ -121,8 +122,17 @@ pub async fn wait(global: &Global, args: WaitArgs) -> anyhow::Result<()> {
 
 pub async fn cancel(global: &Global, runs: &[RunId]) -> anyhow::Result<()> {
     let client = global.client()?;
-    for run in runs {
-        cancel_one(global, &client, run, runs).await?;
+    for (place, run) in runs.iter().enumerate() {
+        let Err(error) = cancel_one(global, &client, run, runs).await else { continue };
+        let [earlier, later] = [&runs[..place], &runs[place + 1..]].map(|it| it.iter().join(" "));
+        let mut exit = Exit::from(&error);
+        if !earlier.is_empty() {
+            exit = exit.after(&format!("the cancel went only as far as {earlier}"));
+        }
+        if !later.is_empty() {
+            exit.message += &format!("; `rebundle cancel {later}` stops those after it");
+        }
+        return Err(exit.into());
     }
     Ok(())
 }

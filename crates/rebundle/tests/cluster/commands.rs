@@ -228,6 +228,22 @@ fn the_list_of_runs_does_not_count_failed_bundles_as_progress() {
 }
 
 #[test]
+fn a_cancel_that_is_refused_part_way_exits_1_and_names_the_runs_that_are_left() {
+    let cluster = with_numbers("", 1);
+    cluster.with_workers_paused(|| {
+        for id in ["a", "b"] {
+            cluster.ok(&format!("run double.sql --into {id} --id {id} --detach"));
+        }
+        cluster.run("cancel unknown a b").exits(2).says("`rebundle cancel a b` stops");
+        cluster.run("cancel a unknown b").exits(1).says("`rebundle cancel b` stops");
+        cluster.ok("cancel b");
+    });
+    for id in ["a", "b"] {
+        cluster.run(&format!("wait {id}")).exits(1);
+    }
+}
+
+#[test]
 fn a_cancelled_run_says_that_it_is_stopping_while_it_settles() {
     let cluster = with_numbers("", 1);
     cluster.ok("faults --drop-reply 1");
