@@ -296,7 +296,6 @@ The reruns are within 4% of the catalog's limit. The store would take over near 
 |---|---|
 | An import keeps half of the workers' cores idle, and ends in serial steps | 416 s, against the store's 110 |
 | A small run waits in the store's queues, and each write of the state for its mark in the data bucket | 6 to 10 s while workers were busy, and 2 to 3 s after |
-| After a takeover, unresolved jobs are settled at half of the catalog's limit | 1,400 a second, for 24 s |
 | A worker kills a slot, probably one whose revoked task has not ended in 5 s | Once in the reruns and once in the run with the bug, each in the first 12 s. No attempt failed |
 | MinIO is slow to list a prefix under load | One page took over 40 s, and a collection failed until its next try |
 | The index of hashes is at 2.6 times its roofline | 71 s, of which the first 20 were beside the end of the traces' import |

@@ -11,7 +11,7 @@ Late answers did not ease it at all.
 **Fix.** After three minutes without a refusal, each answer takes a quarter off the gap, however late it is. The widest
 gap is then gone in under ten minutes.
 
-**Test.** `ten_minutes_without_a_refusal_end_the_slowest_pace_even_if_answers_are_late`.
+**Test.** `the_slowest_pace_lasts_while_there_is_a_queue_and_then_ends_even_if_answers_are_late`, since [the queue sets the gap](slow-pace-after-a-refusal.md).
 
 **Cost.** A lasting limit of under about 15 requests a minute is probed every few minutes, so a larger share of its few
 requests is refused.
