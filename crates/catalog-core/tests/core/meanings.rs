@@ -86,6 +86,22 @@ fn a_run_of_sql_with_a_new_meaning_marks_the_blocks_that_keep_the_old_one() {
 }
 
 #[test]
+fn a_run_that_goes_on_under_a_new_meaning_marks_the_other_blocks_of_its_function() {
+    for is_resumed in [false, true] {
+        let mut catalog = decoded();
+        assert!(catalog.open_like("part", "bug", "logs", 0..1));
+        assert_eq!(catalog.land("part", 0), committed(7));
+        let mut catalog = upgraded(catalog, 5);
+        if is_resumed {
+            catalog.call(Call::TakeMeaning { run: id("part") }).unwrap();
+        }
+        catalog.close("part");
+        let marks = is_resumed.then(|| mark("1000:3000", "bug"));
+        assert_eq!(catalog.stale("swaps"), Vec::from_iter(marks));
+    }
+}
+
+#[test]
 fn a_redo_marks_the_rows_that_other_runs_made_with_its_sql() {
     let mut catalog = decoded();
     catalog.redo("again", of("bug"), "logs", 2..3).unwrap();

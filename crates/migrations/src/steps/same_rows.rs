@@ -28,6 +28,7 @@ const UNSAFE_WITH_DOUBLES: &str = "case coalesce greatest least nullif sum";
 const PADDING: &str = "format lpad repeat rpad";
 /// A longer number may be read as a double.
 const INTEGER_DIGITS: usize = 18;
+const WORD_DIGITS: u32 = 64;
 
 /// What the scheduler has kept of a run.
 #[derive(Deserialize)]
@@ -100,12 +101,20 @@ impl Spec {
 }
 
 impl Function {
-    /// Whether it is SQL that may put zeros before a number's digits.
+    /// Whether it is SQL that may put zeros before a number's digits, until they are as many as a word's.
     pub fn may_pad_digits(&self) -> bool {
         let is_zeros = |text: &str| !text.is_empty() && text.bytes().all(|it| it == b'0');
-        self.tokens().unwrap_or_default().windows(2).any(|pair| match pair {
-            [name, Token::LParen] => is_among(name, PADDING),
-            [Token::SingleQuotedString(text), Token::StringConcat | Token::Comma] => is_zeros(text),
+        let tokens = self.tokens().unwrap_or_default();
+        (0..tokens.len()).any(|at| match &tokens[at..] {
+            [name, Token::LParen, arguments @ ..]
+                if is_among(name, "lpad rpad") && self.dialect.is_none() =>
+            {
+                padded_length(arguments).is_none_or(|it| it.is_multiple_of(WORD_DIGITS))
+            }
+            [name, Token::LParen, ..] => is_among(name, PADDING),
+            [Token::SingleQuotedString(text), Token::StringConcat | Token::Comma, ..] => {
+                is_zeros(text)
+            }
             _ => false,
         })
     }
@@ -116,6 +125,24 @@ impl Function {
         let mut tokens = Tokenizer::new(&GenericDialect, text).tokenize().ok()?;
         tokens.retain(|it| !matches!(it, Token::Whitespace(_)));
         Some(tokens)
+    }
+}
+
+/// The second of the `arguments` that these tokens begin with, if it is a plain number.
+fn padded_length(arguments: &[Token]) -> Option<u32> {
+    use Token::{Comma, LBrace, LBracket, LParen, Number, RBrace, RBracket, RParen};
+    let mut depth = 0;
+    let comma = arguments.iter().position(|token| {
+        match token {
+            LParen | LBracket | LBrace => depth += 1,
+            RParen | RBracket | RBrace => depth -= 1,
+            _ => {}
+        }
+        depth == 0 && *token == Comma
+    })?;
+    match &arguments[comma + 1..] {
+        [Number(digits, _), Comma | RParen, ..] => digits.parse().ok(),
+        _ => None,
     }
 }
 
@@ -202,6 +229,27 @@ mod tests {
             "select it from t cross join unnest(items) u(it)",
         ] {
             assert!(is_proven(sql, |_| {}), "{sql}");
+        }
+    }
+
+    #[test]
+    fn only_a_length_that_may_be_a_words_pads_digits() {
+        let pads = |sql: &str, dialect: Option<&str>| {
+            let function = json!({ "language": "sql", "text": sql, "dialect": dialect });
+            Function::deserialize(function).unwrap().may_pad_digits()
+        };
+        for (call, may) in [
+            ("lpad(month::text, 2, '0')", false),
+            ("rpad(substr(x, 64, 64), 10)", false),
+            ("lpad(substr(x, 2, 2), 64, '0')", true),
+            ("lpad([a, 2, b][1], 128, '0')", true),
+            ("lpad(x, 2 * 32, '0')", true),
+            ("lpad(x, $length, '0')", true),
+            ("lpad(lpad(x, 64, '0'), 65, '0')", true),
+        ] {
+            let sql = format!("select {call} from t");
+            assert_eq!(pads(&sql, None), may, "{call}");
+            assert!(pads(&sql, Some("trino")) && !is_proven(&sql, |_| {}), "{call}");
         }
     }
 

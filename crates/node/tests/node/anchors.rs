@@ -229,6 +229,17 @@ async fn one_lost_lot_halts_no_catalog_on_a_full_data_bucket_and_lets_no_copy_st
 }
 
 #[tokio::test]
+async fn known_issue_two_lost_lots_halt_a_catalog_on_a_full_data_bucket() {
+    let full = Full::new().await;
+    full.original.0.stop();
+    let store = rebundle_s3::connect(&full.fixture.store.access()).unwrap();
+    for lot in full.reserve().await.iter().rev().take(2) {
+        store.delete(lot).await.unwrap();
+    }
+    assert!(refusal(start(full.settings.clone()).await).contains("accept_older_state"));
+}
+
+#[tokio::test]
 async fn of_two_equal_copies_only_one_goes_on() {
     let fixture = Fixture::new().await;
     let (settings, to_data) = fixture.with_a_link_to_data(Role::Catalog).await;

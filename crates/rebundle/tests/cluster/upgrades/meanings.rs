@@ -64,6 +64,29 @@ fn a_trino_refresh_across_the_upgrade_leaves_no_bundle_without_marks() {
 }
 
 #[test]
+fn known_issue_a_new_reader_rounds_divisions_until_its_trino_source_is_computed_again() {
+    let cluster = upgraded();
+    cluster.write("halves.sql", "select block_number, n, n / 2 as half from ranked");
+    cluster.ok("run halves.sql --into halves --dialect trino");
+    let halves = query(&cluster, "select distinct n, half from halves order by 1");
+    assert_eq!(halves.exits(0).stdout, "n,half\n1,1\n2,1\n3,2\n");
+    cluster.ok("apply project");
+    cluster.ok("refresh halves");
+    let halves = query(&cluster, "select distinct n, half from halves order by 1");
+    assert_eq!(halves.exits(0).stdout, "n,half\n1,0\n2,1\n3,1\n");
+}
+
+#[test]
+fn known_issue_a_rollback_spares_the_rows_that_the_first_apply_has_made_again() {
+    let cluster = upgraded();
+    let runs = cluster.json::<Vec<Value>>("runs");
+    let first = runs.iter().find(|it| it["table"] == "from_zero").unwrap()["run"].as_str().unwrap();
+    cluster.ok("apply project");
+    cluster.ok(&format!("rollback {first}")).says("2 superseded");
+    assert_eq!(query(&cluster, "select count(*) as c from from_zero").exits(0).stdout, "c\n6\n");
+}
+
+#[test]
 fn frozen_bundles_take_the_marks_that_their_function_now_gives() {
     let cluster = upgraded();
     cluster.ok("import pruned files/2 --append");
