@@ -83,7 +83,8 @@ A block without rows has no hash. So a changed hash now puts every other import 
 | What ends a follower's doubt? | Any later file | It may be from before the reorg |
 | | A file written after the doubt | Both datasets are usually written before either follower looks |
 | | Only having seen the first doubted block written twice | Chosen at first. An exporter that had nothing to write again stopped its joins for good |
-| | **That, or importing the next file after the doubt was raised** | Chosen |
+| | That, or importing the next file after the doubt was raised | A lagging follower's next file may be of the old fork |
+| | **That, or a next file that ends beyond the old fork** | Chosen |
 
 An exporter that first extracts a quiet block after the reorg has byte for byte the folder of one that missed the new fork's rows, so no rule can pass one and stop the other.
 Whoever follows a folder relies on its exporter to write a reorg's rows again, or orphans would stay in the same way. So the follower's import says that the exporter has gone on, and the catalog ends the

@@ -170,6 +170,18 @@ impl Doubt {
         each.collect()
     }
 
+    /// Those that a follower's `renewal` ends, after which its import has that `end`.
+    fn followed(&self, renewal: &Renewal, end: u64) -> BlockSet {
+        let mut until = if self.is_disputed { 0 } else { renewal.followed_until };
+        // A next file that ends within the old fork may be older than the reorg.
+        if renewal.from.is_none() && until < end && self.unseen.contains(end - 1) {
+            let forks = self.blocks.union(&self.unseen);
+            let fork = forks.ranges().iter().find(|it| end <= it.end);
+            until = fork.map_or(until, |it| it.start.min(until));
+        }
+        self.awaited().intersection(&between(0, until))
+    }
+
     fn unrenewed(&self, blocks: BlockSet) -> BlockSet {
         self.cleared.iter().fold(blocks, |left, it| left.difference(&it.1))
     }
@@ -302,8 +314,7 @@ impl Ledger {
             if same.is_empty() && !renewal.is_reorg {
                 renewed = renewed.difference(&onwards(end.max(doubt.blocks.end())));
             }
-            let followed = between(0, if doubt.is_disputed { 0 } else { renewal.followed_until });
-            renewed = renewed.union(&doubt.awaited().intersection(&followed));
+            renewed = renewed.union(&doubt.followed(renewal, end));
             renewed = renewed.union(&doubt.seen(&renewal.shown));
             doubt.cleared.extend((!renewed.is_empty()).then_some((version, renewed)));
             doubt.grow(end);

@@ -53,7 +53,8 @@ impl Versions<'_> {
             (*retraction, changed) = stored::read(&shared.state, find).await?;
         }
         let known = self.old.listing.coverage().known;
-        let followed_until = if self.flags.followed { known.end() } else { 0 };
+        let followed_until =
+            if self.flags.followed { known.end().max(self.start_of_last_file()) } else { 0 };
         let own = Renewal { shown: self.shown(), followed_until, ..Renewal::default() };
         let Some(retraction) = retraction else {
             let mut renewal = Renewal { blocks: named, ..own };

@@ -31,6 +31,12 @@ impl Versions<'_> {
         let shown = |it: &SourceFile| BlockRange { end: it.blocks.end, ..names::span(it) };
         new.iter().filter(|it| it.rows > 0).map(shown).collect()
     }
+
+    /// Among the new ones. A follower that catches up takes a quiet file together with the next.
+    pub(super) fn start_of_last_file(&self) -> u64 {
+        let [new, _] = self.new.unshared(Some(self.old));
+        new.iter().map(|it| names::span(it).start).fold(0, u64::max)
+    }
 }
 
 /// From the first `orphaned` block to the first file with a later row.

@@ -253,6 +253,48 @@ fn a_quiet_file_that_is_written_only_once_stops_its_joins_until_the_next_one() {
     }
 }
 
+/// Imports `swaps` up to that `end`, and then `blocks` with a reorg of 90:110.
+fn lag_behind_a_reorg(cluster: &Cluster, swaps: &mut Folder, end: i64) {
+    swaps.export(&named(0..end), &logs([10], 0, 0));
+    cluster.ok("import swaps swaps");
+    let mut blocks = Folder::new(cluster, "blocks", false);
+    blocks.export(&named(0..110), &logs(0..110, 0, 0));
+    cluster.ok("import blocks blocks");
+    blocks.export(&named(90..300), &logs(90..300, 1, 0));
+    cluster.ok(&format!("import blocks blocks/{} --from-block 90", named(90..300)));
+    cluster.write("t.sql", JOIN);
+}
+
+#[test]
+fn a_follower_that_catches_up_in_one_import_does_not_stop_its_joins() {
+    let cluster = Cluster::start("");
+    let mut swaps = Folder::new(&cluster, "swaps", false);
+    lag_behind_a_reorg(&cluster, &mut swaps, 50);
+    let chain = [logs([10, 60], 0, 0), logs([250], 1, 0)];
+    swaps.export(&named(50..200), &chain[0][1..]);
+    swaps.export(&named(200..300), &chain[1]);
+    until_it_has(&cluster, &mut follow(&cluster, &swaps), "swaps", &chain);
+    cluster.ok("run t.sql --into t");
+    assert_eq!(cluster.numbers("t"), rows(&chain.concat()));
+}
+
+#[test]
+fn a_next_file_that_may_be_older_than_the_reorg_ends_no_doubt() {
+    let cluster = Cluster::start("");
+    let mut swaps = Folder::new(&cluster, "swaps", false);
+    lag_behind_a_reorg(&cluster, &mut swaps, 100);
+    swaps.export(&named(100..110), &[]);
+    let mut follower = follow(&cluster, &swaps);
+    follower.until_it_says("wait for blocks 90:110");
+    cluster.run(&format!("query '{JOIN}'")).exits(2).says("different forks");
+
+    let chain = [logs([10], 0, 0), logs([250], 1, 0)];
+    swaps.export(&named(110..300), &chain[1]);
+    until_it_has(&cluster, &mut follower, "swaps", &chain);
+    cluster.ok("run t.sql --into t");
+    assert_eq!(cluster.numbers("t"), rows(&chain.concat()));
+}
+
 /// Only an overlap or a `parent_hash` could show that the second file does not follow the first.
 #[test]
 fn known_issue_a_sparse_file_without_a_range_hides_a_reorg() {

@@ -524,7 +524,7 @@ fn a_followed_source_has_the_true_chain_whatever_its_exporter_does() {
 /// Their exporters write partitions or shards in order, and the follower waits at a reorg.
 #[test]
 fn known_issue_a_follower_waits_for_some_sound_exporters() {
-    let seeds = [217, 289, 512];
+    let seeds = [217, 289, 512, 712, 715];
     assert_eq!(failures(&seeds), seeds);
 }
 
