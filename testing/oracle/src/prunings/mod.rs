@@ -49,7 +49,7 @@ pub fn play(seed: u64) -> Played {
     Played::of(|played| {
         let (model, runs, end, pruned, can_thaw, has_missed_one, is_blocked) = Default::default();
         let mut game = Game {
-            product: InProcess::start(Sabotaged(None), &chain),
+            product: InProcess::start(Sabotaged::default(), &chain),
             rng: ChaCha8Rng::seed_from_u64(seed),
             model,
             played,
