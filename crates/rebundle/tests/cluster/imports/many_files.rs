@@ -159,7 +159,7 @@ fn each_file_is_fetched_once_and_a_second_try_goes_on_from_the_first() {
     let other: Column = ("block_hash", |block, _| if block == 150 { 0 } else { block + 1 });
     write_logs(&cluster, "in/1", &logs(100..200, 60), &[INDEX, N, other]);
     upload_folder(&cluster, "in");
-    cluster.run("import in_place s3://rebundle/in").exits(2).says("0:1000");
+    cluster.run("import in_place s3://rebundle/in").exits(2).says("blocks 100:200");
     write_large(&cluster, 1..2);
     fs::rename(cluster.path("in/1.parquet"), cluster.path("in/one.parquet")).unwrap();
     cluster.block_on(store.delete(&"in/1.parquet".into())).unwrap();
