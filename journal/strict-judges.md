@@ -18,7 +18,7 @@ A forgery below was a temporary change, unless the row says that it stays.
 | J9, the oracle | A value that any `publish --allow-shrink` or `--replace` took, in every later replacement below | The bundle had the row from the very table that the publish replaced, and reads its successor for the first time. After a `--replace`, a table between must have had the row from that import | **Not shown.** No sabotage of the catalog tells the two judges apart in 520 seeds |
 | J10, the oracle | A total that was cut short, since its one row lies before the end. An empty arm, after any retraction of its import | Every row of the chain that the bundle had, up to the first retracted block, whichever end fits. A retraction must reach back to the removed bundle's first row | **Not shown**, likewise. **Open:** `judge/moves.rs` still repeats the product's rule, and no history has a lookup that shrinks |
 | J11, the oracle | Any loss after a declaration, also one that a refusal had offered | An offered `--replaces` excuses no row of a block in which the new import then had fewer rows | With withheld declarations counted as offered, 5 seeds of 250 fail. **Open:** a false `--complete` and a false range in a name are still the user's word |
-| J12, the black box | Its sources were declared to replace each other, so no move was compared | One more client moves tables to undeclared exports during the faults. One with other values must commit nothing, and an equal one must pass | With the altered export made equal, the checker objects |
+| J12, the black box | Its sources were declared to replace each other, so no move was compared | **Still open.** a4687d9b added a client that moves a table, and was taken out again. It failed one run of five: `check/shrinking.rs` takes a held-back run for a fault unless the shrink guard holds it, and a compared move is held back too. That judge has to learn of moves first | None |
 
 ## What they found
 

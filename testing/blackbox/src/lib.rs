@@ -217,8 +217,6 @@ fn exercise(
         }
         let mut rng = fork();
         threads.push(scope.spawn(move || users.come_and_go(&mut rng)));
-        let mut rng = fork();
-        threads.push(scope.spawn(move || clients.mover(&mut rng)));
 
         let end = Instant::now() + options.duration;
         while Instant::now() < end || !coverage.missing().is_empty() && end.elapsed() < DEADLINE {

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::function::Function;
 use crate::oracle::Question;
-use crate::source::{ALTERED, Row, Source};
+use crate::source::{Row, Source};
 
 /// Microseconds since the test began, on one monotonic clock.
 pub type Time = u64;
@@ -326,11 +326,6 @@ fn fingerprints(batch: &RecordBatch) -> Int64Array {
 }
 
 impl Work {
-    /// Whether it would change rows by a move to a second export, which the comparison must stop.
-    pub fn is_lossy_move(&self) -> bool {
-        matches!(self, Self::Function(it) if it.from == ALTERED)
-    }
-
     /// Whether it puts back rows that other runs made.
     pub fn is_undo(&self) -> bool {
         matches!(self, Self::Rollback(_) | Self::Restore { .. })

@@ -15,11 +15,6 @@ pub const SPARSE: &str = "sparse";
 pub const GAP: Range<u64> = 4..6;
 /// The same rows, imported only once. A repair needs the rows that its run read.
 pub const STEADY: &str = "steady";
-/// A second export of [`STEADY`]. Nobody declares it, so a move to it is compared.
-pub const TWIN: &str = "twin";
-/// Likewise, with as many rows in each block, but other values in one bundle.
-pub const ALTERED: &str = "altered";
-const ALTERED_BUNDLE: u64 = 3;
 /// A source that is imported again and again, with files that it had before.
 pub const CHURN: &str = "churn";
 /// Its label has a letter for each of its three files, and the file's rows have that letter.
@@ -50,27 +45,9 @@ impl Source {
     /// Writes files of two bundles each, every third in reverse, with the label of the file's
     /// number in the `run` column.
     pub fn write<'a>(self, folder: &Path, label: impl Fn(usize) -> &'a str) {
-        self.write_rows(folder, label, |bundle| self.rows(bundle));
-    }
-
-    /// The files of [`ALTERED`].
-    pub fn write_altered(self, folder: &Path, label: &str) {
-        let rows = |bundle| {
-            let sign = if bundle == ALTERED_BUNDLE { -1 } else { 1 };
-            self.rows(bundle).into_iter().map(|(block, n)| (block, sign * n)).collect()
-        };
-        self.write_rows(folder, |_| label, rows);
-    }
-
-    fn write_rows<'a>(
-        self,
-        folder: &Path,
-        label: impl Fn(usize) -> &'a str,
-        rows_of: impl Fn(u64) -> Vec<Row>,
-    ) {
         for first in (0..self.bundles).step_by(2) {
             let end = (first + 2).min(self.bundles);
-            let mut rows: Vec<Row> = (first..end).flat_map(&rows_of).collect();
+            let mut rows: Vec<Row> = (first..end).flat_map(|bundle| self.rows(bundle)).collect();
             if first % 3 == 1 {
                 rows.reverse();
             }

@@ -65,7 +65,7 @@ fn has_let_go(history: &History<'_>, run: &Run<'_>, close: &Call, found: &mut Fo
 }
 
 /// A run also closes when it is done or has nothing left to try, when it is refused for shrinking or
-/// for a loss, when it is rolled back, and when it expires.
+/// rolled back, and when it expires.
 fn closes_unasked(history: &History<'_>, run: &Run<'_>, seen: &Call, status: &RunStatus) -> bool {
     let undoes_it = |it: &&Run<'_>| matches!(it.work, Work::Rollback(undone) if undone == run.id);
     let resumes = run.seen.iter().filter(|(call, status)| {
@@ -78,7 +78,6 @@ fn closes_unasked(history: &History<'_>, run: &Run<'_>, seen: &Call, status: &Ru
     status.state == RunState::Done
         || has_only_conflicts
         || status.rows_refused.is_some()
-        || status.state == RunState::Failed && run.work.is_lossy_move()
         || history.runs.values().filter(undoes_it).any(|it| it.submitted_at() < seen.end)
         || at_work + history.record.run_expiry <= seen.end
 }

@@ -112,11 +112,7 @@ fn covers_what_was_asked(
         require!(found, WholeAdmission, same, "{} gives {id} another function or time", at(call));
     }
     // Whether a refusal for shrinking was deserved has a check of its own.
-    let is_lossy = run.work.is_lossy_move();
-    let is_stopped = last.state == RunState::Failed && last.counts.committed == 0;
-    require!(found, NothingLost, !is_lossy || is_stopped, "{id} has moved to other rows");
-    let unrefused =
-        run.seen.iter().filter(|(_, status)| status.rows_refused.is_none() && !is_lossy);
+    let unrefused = run.seen.iter().filter(|(_, status)| status.rows_refused.is_none());
     let failures = unrefused.flat_map(|(_, status)| &status.errors);
     let undeserved = failures.into_iter().find(|it| {
         it.bundles.iter().any(|it| Some(it.0) != poison && !history.is_conflicted(id, it))

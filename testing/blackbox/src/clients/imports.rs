@@ -6,7 +6,7 @@ use rand_chacha::ChaCha8Rng;
 use super::Clients;
 use crate::oracle::LOGS;
 use crate::record::Request;
-use crate::source::{ALTERED, CHURN, CHURN_SOURCE, GAP, SOURCE, SPARSE, STEADY, TWIN, file_name};
+use crate::source::{CHURN, CHURN_SOURCE, GAP, SOURCE, SPARSE, STEADY, file_name};
 
 impl Clients<'_> {
     pub(super) fn importer(&self, rng: &mut ChaCha8Rng) {
@@ -59,11 +59,7 @@ impl Clients<'_> {
     pub fn import_steady(&self) {
         let label = self.recorder.fresh_name("import-");
         self.source.write(&self.recorder.cluster.path(&label), |_| &label);
-        let altered = format!("{label}-{ALTERED}");
-        self.source.write_altered(&self.recorder.cluster.path(&altered), &label);
-        self.import(STEADY, label.clone());
-        self.import(TWIN, label);
-        self.import(ALTERED, altered);
+        self.import(STEADY, label);
     }
 
     pub(super) fn import_churn(&self, letters: String) {

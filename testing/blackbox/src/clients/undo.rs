@@ -1,4 +1,4 @@
-//! Clients that nearly lose a table's rows, and that repeat runs, move tables or take them back.
+//! Clients that nearly lose a table's rows, and that repeat runs or take them back.
 //! Each episode has its own table.
 
 use rand::RngExt;
@@ -10,7 +10,6 @@ use rebundle_model::api::nodes::Role;
 use super::{Clients, SAME};
 use crate::function::{Function, Shape};
 use crate::record::{DONE, Request, Work};
-use crate::source::{ALTERED, STEADY, TWIN};
 
 impl Clients<'_> {
     pub(super) fn shrinker(&self, rng: &mut ChaCha8Rng) {
@@ -50,35 +49,6 @@ impl Clients<'_> {
     pub(super) fn repeater(&self, rng: &mut ChaCha8Rng) {
         while self.recorder.pause(rng.random_range(0..2000)) {
             self.repeat_a_run(rng);
-        }
-    }
-
-    pub fn mover(&self, rng: &mut ChaCha8Rng) {
-        while self.recorder.pause(rng.random_range(0..2000)) {
-            self.move_a_table(rng);
-        }
-    }
-
-    /// Moves a table to a second export, so that workers compare its rows: first to one that would
-    /// change some, and then to one that keeps all. Only Python can give the same rows twice.
-    fn move_a_table(&self, rng: &mut ChaCha8Rng) {
-        if self.oracle.is_none() {
-            return;
-        }
-        let table = self.recorder.fresh_name("moved");
-        let function = Function {
-            from: STEADY.into(),
-            bundles: 0..self.source.bundles,
-            shape: Shape::PythonRows,
-            empties: None,
-            weight: 0,
-            ..self.function(rng, &table)
-        };
-        let repeats = Some(self.insist(Work::Function(function.clone())));
-        for from in [ALTERED, TWIN] {
-            let (from, repeats) = (from.into(), repeats.clone());
-            self.insist(Work::Function(Function { from, repeats, ..function.clone() }));
-            self.recorder.send(Request::Export(table.clone()));
         }
     }
 
